@@ -1,6 +1,7 @@
 package dev.pmesh.grpc;
 
 import dev.pmesh.enforcer.exits.Outlet;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Attributes;
@@ -43,6 +44,7 @@ final class Connection {
 
   private Connection(Channel channel) {
     this.channel = channel;
+    Revoked.closeWithItsEngine(channel);
   }
 
   static Connection of(Attributes transport) {

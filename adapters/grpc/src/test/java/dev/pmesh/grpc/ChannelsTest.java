@@ -9,6 +9,8 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.CallCredentials;
@@ -101,6 +103,25 @@ class ChannelsTest extends MeshFixture {
         rig.open(Fleet.channelBuilder(admin, "profiles", rig.serve(profiles, silent())));
     assertThatThrownBy(() -> Rig.call(channel, "")).hasMessageStartingWith("UNAUTHENTICATED");
     assertThat(calls).hasValue(0);
+  }
+
+  @Test
+  void aRevocationEndsItsHoldersOpenConnectionAndNoOthers() throws IOException {
+    List<String> server =
+        rig.serve(profiles, Rig.answering(request -> "" + calls.incrementAndGet()));
+    Credentials stolen = mesh.credentials(Role.PLAIN, "legacy");
+    Channel thief = rig.open(Fleet.channelBuilder(stolen, "profiles", server));
+    Channel honest = rig.open(MeshGrpc.channelBuilder(matchmaking, "profiles", server));
+    assertThat(Rig.call(thief, "")).isEqualTo("1");
+
+    Revoked.obey(RevocationLists.of(stolen.certificate()));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> Rig.call(thief, "")).isInstanceOf(StatusRuntimeException.class);
+    }
+    try (Scope scope = matchmaking.enter("entry")) {
+      assertThat(Rig.call(honest, "")).isEqualTo("2");
+    }
   }
 
   @Test

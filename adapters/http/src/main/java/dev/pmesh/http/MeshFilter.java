@@ -12,6 +12,7 @@ import dev.pmesh.enforcer.exits.Accepted;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.http.MeshHeaders.Direction;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Identity;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
@@ -57,7 +58,7 @@ public final class MeshFilter extends HttpFilter {
   private transient volatile Runnable leave = () -> {};
 
   /** By connection, since Tomcat parses the certificates anew for each request that asks. */
-  private final transient Cache<String, Optional<Peer>> callers =
+  private final transient Cache<String, Verified> callers =
       CacheBuilder.newBuilder().maximumSize(4096).expireAfterWrite(Duration.ofMinutes(1)).build();
 
   /** A filter that turns away callers without a certificate of the mesh. */
@@ -298,18 +299,22 @@ public final class MeshFilter extends HttpFilter {
     reply.fail(failure);
   }
 
+  /** Who a connection is from, as long as no further certificate is revoked. */
+  private record Verified(@Nullable Peer peer, int revocations) {}
+
   private @Nullable Peer caller(HttpServletRequest request) {
     ServletConnection connection = request.getServletConnection();
-    Optional<Peer> caller = callers.getIfPresent(connection.getConnectionId());
-    if (caller == null) {
+    Verified caller = callers.getIfPresent(connection.getConnectionId());
+    int revocations = Revoked.count();
+    if (caller == null || caller.revocations != revocations) {
       X509Certificate[] chain = certificates(request);
       if (chain == null) {
         return anonymous;
       }
-      caller = verify(chain);
+      caller = new Verified(verify(chain).orElse(null), revocations);
       callers.put(connection.getConnectionId(), caller);
     }
-    return caller.orElse(null);
+    return caller.peer;
   }
 
   /** Without TLS of its own, a connection is a proxy's and may carry anyone's requests. */

@@ -7,7 +7,10 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.WebServer;
 import java.io.IOException;
 import java.net.URI;
@@ -116,6 +119,22 @@ class UnknownCallersTest extends WebFixture {
       assertThat(Web.get(client, uri).body()).isEqualTo("pastafarian");
     }
     assertThat(mesh.audit()).isEmpty();
+  }
+
+  @Test
+  void aRevokedCallerIsTurnedAwayOnTheConnectionThatItHas() throws Exception {
+    Credentials stolen = mesh.credentials(Role.PLAIN, "legacy");
+    HttpClient thief = Web.raw(stolen);
+    URI uri = web.guarded(profiles, (in, out) -> out.getWriter().print("hello"));
+    assertThat(Web.get(thief, uri).body()).isEqualTo("hello");
+
+    Revoked.obey(RevocationLists.of(stolen.certificate()));
+
+    assertThatThrownBy(() -> Web.get(thief, uri)).isInstanceOf(IOException.class);
+    try (Scope scope = matchmaking.enter("entry")) {
+      HttpClient honest = MeshHttpClient.newBuilder(matchmaking).service("profiles", uri).build();
+      assertThat(Web.get(honest, uri).body()).isEqualTo("hello");
+    }
   }
 
   private static void replace(Credentials inUse, Credentials next) throws IOException {

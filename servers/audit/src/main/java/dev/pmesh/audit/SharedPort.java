@@ -3,6 +3,7 @@ package dev.pmesh.audit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pmesh.protocol.audit.AppendFrames;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Credentials;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.shaded.io.grpc.netty.InternalNettyServerCredentials;
@@ -57,6 +58,7 @@ public final class SharedPort implements ProtocolNegotiator {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void handlerAdded(ChannelHandlerContext context) {
+        Revoked.closeWithItsEngine(context.channel());
         context.pipeline().addAfter(context.name(), null, tls.newHandler(grpc));
       }
 

@@ -3,6 +3,7 @@ package dev.pmesh.console;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Ticker;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Identity;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -18,15 +19,22 @@ final class Sessions {
   static final Duration LIFE = Duration.ofHours(1);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final Cache<String, Identity> tickets;
-  private final Cache<String, Identity> sessions;
+  /** Any revocation signs everybody out, as it may be of the certificate that got this. */
+  private record Pass(Identity holder, int revocations) {
+    boolean stands() {
+      return revocations == Revoked.count();
+    }
+  }
+
+  private final Cache<String, Pass> tickets;
+  private final Cache<String, Pass> sessions;
 
   Sessions(Ticker clock) {
     tickets = cache(clock, LoginLinks.LIFE);
     sessions = cache(clock, LIFE);
   }
 
-  private static Cache<String, Identity> cache(Ticker clock, Duration life) {
+  private static Cache<String, Pass> cache(Ticker clock, Duration life) {
     return Caffeine.newBuilder().ticker(clock).expireAfterWrite(life).maximumSize(10_000).build();
   }
 
@@ -56,15 +64,15 @@ final class Sessions {
   }
 
   String ticket(Identity identity) {
-    return issue(tickets, identity);
+    return issue(tickets, new Pass(identity, Revoked.count()));
   }
 
   String redeem(String ticket) {
-    Identity identity = tickets.asMap().remove(ticket);
-    if (identity == null) {
+    Pass pass = tickets.asMap().remove(ticket);
+    if (pass == null || !pass.stands()) {
       throw new HttpProblem(401, "this link was used already or has expired");
     }
-    return issue(sessions, identity);
+    return issue(sessions, pass);
   }
 
   Optional<Identity> holder(Exchange exchange) {
@@ -72,14 +80,14 @@ final class Sessions {
   }
 
   Optional<Identity> holder(String token) {
-    return Optional.ofNullable(sessions.getIfPresent(token));
+    return Optional.ofNullable(sessions.getIfPresent(token)).filter(Pass::stands).map(Pass::holder);
   }
 
-  private static String issue(Cache<String, Identity> cache, Identity identity) {
+  private static String issue(Cache<String, Pass> cache, Pass pass) {
     byte[] secret = new byte[24];
     RANDOM.nextBytes(secret);
     String token = Base64.getUrlEncoder().encodeToString(secret);
-    cache.put(token, identity);
+    cache.put(token, pass);
     return token;
   }
 }

@@ -2,6 +2,7 @@ package dev.pmesh.control;
 
 import com.google.common.base.Preconditions;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
 import dev.pmesh.audit.AuditNode;
 import dev.pmesh.audit.store.LocalDisk;
@@ -14,7 +15,9 @@ import dev.pmesh.control.warden.WardenNode;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -33,6 +36,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One control process: a root, a warden or both, behind a single port. */
@@ -41,6 +47,7 @@ public final class ControlNode implements Closeable {
   private final Credentials credentials;
   private final Closer parts;
   private final Expiries expiries;
+  private final KeptRevocations revocations;
   private final CompletableFuture<Void> replaced = new CompletableFuture<>();
   private final @Nullable RootNode root;
   private final @Nullable WardenNode warden;
@@ -53,6 +60,7 @@ public final class ControlNode implements Closeable {
     this.parts = parts;
     expiries = new Expiries(credentials);
     lockFolder();
+    revocations = new KeptRevocations(config.dir());
     Channels channels = new Channels(credentials);
     parts.register(channels::close);
     Cell cell = config.cell();
@@ -172,6 +180,19 @@ public final class ControlNode implements Closeable {
     opened.services().forEach(listener::mount);
   }
 
+  /** The lease threads obey them at once, but must not wait for a disk. */
+  private void keepRevocations() {
+    ScheduledExecutorService thread =
+        Executors.newSingleThreadScheduledExecutor(
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-revoked").build());
+    parts.register(thread::shutdown);
+    Chores.Chore keep =
+        () -> revocations.add(directory().orElseGet(Directory::getDefaultInstance).getRevoked());
+    var unused =
+        thread.scheduleWithFixedDelay(
+            Chores.lasting("Saving the revocations", keep), 1, 1, TimeUnit.SECONDS);
+  }
+
   private void closeAudit() {
     AuditNode opened = audit;
     if (opened != null) {
@@ -203,6 +224,7 @@ public final class ControlNode implements Closeable {
     if (warden != null) {
       warden.start();
     }
+    keepRevocations();
     // Last, because after a crash it reads its newest segment through, and leases need not wait.
     if (handover != null) {
       openAudit(handover, listener);

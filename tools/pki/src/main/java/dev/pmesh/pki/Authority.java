@@ -1,10 +1,15 @@
 package dev.pmesh.pki;
 
+import com.google.common.base.Preconditions;
 import com.google.common.net.InetAddresses;
+import com.google.protobuf.ByteString;
+import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.protocol.wire.SignedList;
 import io.grpc.util.CertificateUtils;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,11 +37,13 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -45,7 +52,9 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
@@ -59,6 +68,7 @@ public final class Authority {
 
   private static final String CERT_FILE = "ca.pem";
   private static final String KEY_FILE = "ca-key.pem";
+  private static final int SIGNS_LISTS = 6;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path folder;
@@ -145,6 +155,38 @@ public final class Authority {
    */
   public Credentials keepIssued(Identity identity, Path dir, String... hosts) {
     return isDue(dir) ? issueIf(() -> isDue(dir), identity, dir, hosts) : Credentials.load(dir);
+  }
+
+  public X500Principal name() {
+    return certificate.getSubjectX500Principal();
+  }
+
+  /**
+   * These revocations, with this authority's signed list of those that are its own. The list never
+   * expires.
+   */
+  public Revocations endorse(Revocations all) {
+    boolean[] usage = certificate.getKeyUsage();
+    Preconditions.checkArgument(
+        usage == null || usage[SIGNS_LISTS],
+        "the authority in %s may not sign lists of revoked certificates",
+        folder);
+    String issuer = RevocationLists.name(name());
+    List<BigInteger> serials = RevocationLists.serials(all, issuer);
+    Date since = Date.from(Instant.now().minus(BACKDATED));
+    var draft = new JcaX509v2CRLBuilder(name(), since);
+    serials.forEach(serial -> draft.addCRLEntry(serial, since, CRLReason.unspecified));
+    try {
+      byte[] der = draft.build(signer(key)).getEncoded();
+      var list =
+          SignedList.newBuilder()
+              .setIssuer(issuer)
+              .setSize(serials.size())
+              .setDer(ByteString.copyFrom(der));
+      return RevocationLists.union(all, Revocations.newBuilder().addLists(list).build());
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot sign with the authority in " + folder, e);
+    }
   }
 
   private boolean isDue(Path dir) {
@@ -286,8 +328,14 @@ public final class Authority {
 
   private static byte[] sign(X509v3CertificateBuilder draft, PrivateKey key)
       throws IOException, GeneralSecurityException {
+    return draft.build(signer(key)).getEncoded();
+  }
+
+  private static ContentSigner signer(PrivateKey key) throws GeneralSecurityException {
     try {
-      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)).getEncoded();
+      return new JcaContentSignerBuilder(
+              key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA")
+          .build(key);
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

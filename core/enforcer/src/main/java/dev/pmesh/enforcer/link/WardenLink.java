@@ -22,6 +22,7 @@ import dev.pmesh.protocol.internal.link.LeaseLine;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.internal.will.Undertaker;
 import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
@@ -233,6 +234,7 @@ public final class WardenLink implements ControlLink {
 
     @Override
     public void directory(Directory directory) {
+      Revoked.obey(directory.getRevoked());
       if (directory.getReserveMillis() > 0 && !testate) {
         testate = true;
         long lineage = holder.lineage();

@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.admin;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Policy;
@@ -29,6 +30,9 @@ import dev.pmesh.protocol.wire.NodeStatus;
 import dev.pmesh.protocol.wire.ObservedReport;
 import dev.pmesh.protocol.wire.ObservedRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
+import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.protocol.wire.RevokeProgress;
+import dev.pmesh.protocol.wire.RevokeRequest;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
@@ -44,6 +48,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -294,6 +299,32 @@ public final class AdminClient implements AutoCloseable {
   /** Only {@link CellRetirement} knows when each step is safe. */
   void setCellState(CellEntry entry) {
     call(QUICK, admin -> admin.setCellState(entry));
+  }
+
+  /**
+   * Revokes certificates for good, and returns once no enforcer, no warden that has a lease, and no
+   * broker or keeper accepts them.
+   *
+   * @param excused stores not to wait for, as the progress names them
+   */
+  public void revoke(Revocations added, Set<String> excused, Consumer<RevokeProgress> progress) {
+    long end = System.nanoTime() + forFences.toNanos();
+    RevokeRequest request = RevokeRequest.newBuilder().setAdded(added).build();
+    RevokeProgress step = everLonger(QUICK, admin -> admin.revoke(request));
+    while (!step.getFence().getFenced() || !excused.containsAll(step.getStoresList())) {
+      progress.accept(step);
+      if (System.nanoTime() - end > 0) {
+        throw Status.DEADLINE_EXCEEDED
+            .withDescription(
+                "the revocation is committed, but not yet confirmed by "
+                    + (step.getFence().getFenced()
+                        ? String.join(", ", step.getStoresList())
+                        : "all enforcers"))
+            .asRuntimeException();
+      }
+      Uninterruptibles.sleepUninterruptibly(ONE_ROUND.dividedBy(2));
+      step = everLonger(QUICK, admin -> admin.revoke(RevokeRequest.getDefaultInstance()));
+    }
   }
 
   /** The roots' whole state, as a root's {@code --restore} reads it. */

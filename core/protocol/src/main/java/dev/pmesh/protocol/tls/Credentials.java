@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateExpiredException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -74,6 +75,11 @@ public final class Credentials {
 
   public Identity identity() {
     return identity;
+  }
+
+  /** The one that handshakes show now. */
+  public X509Certificate certificate() {
+    return material.get().chain().get(0);
   }
 
   public Path dir() {

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.tls;
 
+import dev.pmesh.protocol.internal.link.Revoked;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -27,42 +28,40 @@ final class IdentityTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    material.get().authorities().checkClientTrusted(chain, authType);
-    checkIdentity(chain[0]);
+    checkClient(chain, authType, null);
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
       throws CertificateException {
-    checkClientTrusted(chain, authType);
+    checkClient(chain, authType, socket);
     neverResume(socket);
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
       throws CertificateException {
-    checkClientTrusted(chain, authType);
+    checkClient(chain, authType, engine);
     neverResume(engine);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    material.get().authorities().checkServerTrusted(chain, authType);
-    checkIdentity(chain[0]);
+    checkServer(chain, authType, null);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
       throws CertificateException {
-    checkServerTrusted(chain, authType);
+    checkServer(chain, authType, socket);
     neverResume(socket);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
       throws CertificateException {
-    checkServerTrusted(chain, authType);
+    checkServer(chain, authType, engine);
     neverResume(engine);
   }
 
@@ -89,6 +88,20 @@ final class IdentityTrustManager extends X509ExtendedTrustManager {
     if (session != null) {
       session.invalidate();
     }
+  }
+
+  private void checkClient(X509Certificate[] chain, String authType, @Nullable Object connection)
+      throws CertificateException {
+    material.get().authorities().checkClientTrusted(chain, authType);
+    checkIdentity(chain[0]);
+    Revoked.admit(chain[0], connection);
+  }
+
+  private void checkServer(X509Certificate[] chain, String authType, @Nullable Object connection)
+      throws CertificateException {
+    material.get().authorities().checkServerTrusted(chain, authType);
+    checkIdentity(chain[0]);
+    Revoked.admit(chain[0], connection);
   }
 
   private void checkIdentity(X509Certificate certificate) throws CertificateException {

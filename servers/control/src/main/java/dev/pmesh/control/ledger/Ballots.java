@@ -103,7 +103,7 @@ final class Ballots {
   }
 
   void save(RootState.Builder state) {
-    if (!recent.isEmpty()) {
+    if (!recent.isEmpty() || inForce.edition() != inForce.version()) {
       state
           .getConsentBuilder()
           .setEdition(inForce.edition())

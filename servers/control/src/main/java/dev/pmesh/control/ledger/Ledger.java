@@ -19,6 +19,7 @@ import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
+import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Waiver;
@@ -71,6 +72,7 @@ public final class Ledger {
   private final Set<Approval> approvals;
   private final Map<Long, Outcome> done = new LinkedHashMap<>();
   private History history;
+  private Set<Long> revoked;
   private long rosterIndex;
   private long settled;
   private long branch;
@@ -84,6 +86,7 @@ public final class Ledger {
     history = new History(state.getHistoryList());
     approvals = new LinkedHashSet<>(state.getApprovalsList());
     state.getDoneList().forEach(entry -> done.put(entry.getId(), entry.getOutcome()));
+    revoked = Revoking.keys(state.getDirectory().getRevoked());
     rosterIndex = state.getRosterIndex();
     settled = state.getSettled();
     branch = Seeds.branch(state);
@@ -210,6 +213,15 @@ public final class Ledger {
     return records.valueKeys(prefix);
   }
 
+  /** A call may have come in through a root that had not yet heard of its caller's revocation. */
+  public synchronized void requireNotRevoked(long certificate) {
+    if (revoked.contains(certificate)) {
+      throw Status.UNAUTHENTICATED
+          .withDescription("this certificate is revoked")
+          .asRuntimeException();
+    }
+  }
+
   /** How a recent command with this id ended. */
   public synchronized Optional<Outcome> outcome(long id) {
     return Optional.ofNullable(done.get(id));
@@ -267,7 +279,9 @@ public final class Ledger {
   private Outcome attempt(Command command) {
     Outcome.Builder outcome = Outcome.newBuilder();
     try {
+      requireNotRevoked(command.getCaller());
       switch (command.getKindCase()) {
+        case REVOKE -> revoke(command.getRevoke().getAdded(), command.getCaller());
         case VERSION -> outcome.setCommit(commit(command.getVersion()));
         case APPROVAL -> approve(command.getApproval());
         case SHADOW -> shadow(command.getShadow());
@@ -334,6 +348,21 @@ public final class Ledger {
           .asRuntimeException();
     }
     return reserves.file(filing, inForce().edition(), view.directory);
+  }
+
+  private void revoke(Revocations added, long caller) {
+    if (view.suspended) {
+      throw Seeds.suspended();
+    }
+    Directory next = Revoking.asked(view.directory, added, caller);
+    if (!next.equals(view.directory)) {
+      publish(next);
+      // They may have been given with the stolen key.
+      approvals.clear();
+      if (view.policy.version() > 0) {
+        ballots.publish(inForce());
+      }
+    }
   }
 
   private long announce() {
@@ -406,6 +435,9 @@ public final class Ledger {
   }
 
   private void publish(Directory directory) {
+    if (directory.getRevokedAt() != view.directory.getRevokedAt()) {
+      revoked = Revoking.keys(directory.getRevoked());
+    }
     if (!directory.equals(view.directory)) {
       Directory revised = directory.toBuilder().setRevision(directory.getRevision() + 1).build();
       view = new View(view.lineage, view.policy, revised, view.longestTermMillis, view.suspended);

@@ -12,13 +12,16 @@ public final class Memory {
   public static Directory of(Directory directory) {
     return Directory.newBuilder()
         .addAllCells(directory.getCellsList())
+        .setRevoked(directory.getRevoked())
         .setResumedCategories(directory.getResumedCategories())
         .setResumedPurposes(directory.getResumedPurposes())
         .build();
   }
 
   public static Directory recall(Directory directory, Directory remembered) {
-    return Cells.recall(directory, remembered.getCellsList()).toBuilder()
+    return Cells.recall(
+            Revoking.with(directory, remembered.getRevoked()), remembered.getCellsList())
+        .toBuilder()
         .setResumedCategories(
             Math.max(directory.getResumedCategories(), remembered.getResumedCategories()))
         .setResumedPurposes(

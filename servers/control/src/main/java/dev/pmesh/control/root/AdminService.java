@@ -25,6 +25,8 @@ import dev.pmesh.protocol.wire.NodeStatus;
 import dev.pmesh.protocol.wire.ObservedReport;
 import dev.pmesh.protocol.wire.ObservedRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
+import dev.pmesh.protocol.wire.RevokeProgress;
+import dev.pmesh.protocol.wire.RevokeRequest;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
@@ -132,6 +134,15 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   }
 
   @Override
+  public void revoke(RevokeRequest request, StreamObserver<RevokeProgress> out) {
+    Replies.one(
+        out,
+        () ->
+            new RevocationDesk(consensus, survey, channels)
+                .revoke(request, Access.caller().name()));
+  }
+
+  @Override
   public void backup(Empty request, StreamObserver<Chunk> out) {
     Replies.chunks(out, () -> StateFile.encode(consensus.read().save()));
   }
@@ -169,7 +180,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   /** Turns the editions that leases count by into versions. Lost ones stay as they are. */
   private LongUnaryOperator versions() {
     Ledger ledger = consensus.local().orElse(null);
-    return ledger == null || ledger.view().suspended() || ledger.consentMillis() == 0
+    return ledger == null
+            || ledger.view().suspended()
+            || (ledger.consentMillis() == 0 && !ledger.view().directory().hasRevoked())
         ? LongUnaryOperator.identity()
         : ledger.history()::versionAt;
   }

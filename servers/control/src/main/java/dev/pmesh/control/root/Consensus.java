@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
+import dev.pmesh.control.rpc.Access;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
@@ -51,7 +52,9 @@ final class Consensus {
     Replica replica = self.replica().orElseThrow(Consensus::notMember);
     replica.awaitApplied(
         submit(replica, Ledger.command().build()), replica.tempo().stretch(PATIENCE));
-    return self.ledger().orElseThrow(Consensus::notMember);
+    Ledger ledger = self.ledger().orElseThrow(Consensus::notMember);
+    ledger.requireNotRevoked(Access.certificate());
+    return ledger;
   }
 
   /** A ledger that has an edition if any has, without asking the leader if this root's has. */
@@ -62,6 +65,7 @@ final class Consensus {
 
   /** Commits a command that is safe to apply twice, and throws if the ledger rejects it. */
   Outcome write(Command.Builder command) throws IOException {
+    command.setCaller(Access.certificate());
     return accepted(submit(member().replica().orElseThrow(Consensus::notMember), command.build()));
   }
 

@@ -8,6 +8,7 @@ import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Root;
 import dev.pmesh.protocol.internal.link.LeaseThread;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.wire.Roster;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -85,8 +86,13 @@ final class Granting {
       return;
     }
     Ledger ledger = replica.ledger().orElseThrow();
-    Ledger.View view = ledger.view();
-    Policy inForce = ledger.inForce();
+    Ledger.View view;
+    Policy inForce;
+    // Of one moment: an edition must not go out with an older directory than its own.
+    synchronized (ledger) {
+      view = ledger.view();
+      inForce = ledger.inForce();
+    }
     root.reservesClear(ledger.reservesClear());
     if (serving && view.equals(published) && inForce.edition() <= root.version()) {
       return;
@@ -99,6 +105,7 @@ final class Granting {
           root.witnessed());
     }
     published = view;
+    Revoked.obey(view.directory().getRevoked());
     if (view.suspended()) {
       serving = false;
       root.suspend(view.lineage(), view.directory());

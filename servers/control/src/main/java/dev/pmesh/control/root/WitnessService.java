@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * roots have shows that they went back, and suspends them.
  */
 final class WitnessService extends WitnessGrpc.WitnessImplBase {
+  static final String DISKS = "disks/";
+
   private static final Logger LOG = LoggerFactory.getLogger(WitnessService.class);
 
   private final Consensus consensus;
@@ -33,7 +35,13 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
 
   @Override
   public void compare(DiskCount disk, StreamObserver<RecordedCount> out) {
-    Replies.one(out, () -> compare(disk));
+    Replies.one(
+        out,
+        () -> {
+          RecordedCount.Builder reply = compare(disk).toBuilder();
+          RevocationDesk.hear(disk, consensus).ifPresent(reply::setRevoked);
+          return reply.build();
+        });
   }
 
   private RecordedCount compare(DiskCount disk) throws IOException {
@@ -43,8 +51,9 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
     }
     Ledger ledger = consensus.read();
     Ledger.View view = ledger.view();
-    RegistryReply kept = ledger.read(request(disk).build());
-    long count = kept.hasValue() ? Longs.fromByteArray(kept.getValue().toByteArray()) : 0;
+    RegistryReply kept =
+        ledger.read(RegistryRequest.newBuilder().setKey(DISKS + disk.getDisk()).build());
+    long count = number(kept);
     boolean wentBack =
         isOfThisLife(disk, view)
             ? disk.getConfirmed() > count
@@ -70,16 +79,23 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
   }
 
   private boolean swap(DiskCount disk) throws IOException {
-    RegistryRequest.Builder request = request(disk);
-    request.getSwapBuilder().setValue(bytes(disk.getNext()));
-    if (disk.getConfirmed() > 0) {
-      request.getSwapBuilder().setExpected(bytes(disk.getConfirmed()));
-    }
-    return consensus.registry(request.build()).getSwapped();
+    return consensus
+        .registry(swap(DISKS + disk.getDisk(), disk.getConfirmed(), disk.getNext()))
+        .getSwapped();
   }
 
-  private static RegistryRequest.Builder request(DiskCount disk) {
-    return RegistryRequest.newBuilder().setKey("disks/" + disk.getDisk());
+  /** Replaces a number in the registry. Zero stands for none. */
+  static RegistryRequest swap(String key, long expected, long next) {
+    RegistryRequest.Builder request = RegistryRequest.newBuilder().setKey(key);
+    request.getSwapBuilder().setValue(bytes(next));
+    if (expected != 0) {
+      request.getSwapBuilder().setExpected(bytes(expected));
+    }
+    return request.build();
+  }
+
+  static long number(RegistryReply kept) {
+    return kept.hasValue() ? Longs.fromByteArray(kept.getValue().toByteArray()) : 0;
   }
 
   private static RecordedCount.Builder reply(Ledger.View view) {

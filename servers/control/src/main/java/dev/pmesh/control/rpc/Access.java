@@ -10,25 +10,31 @@ import static dev.pmesh.protocol.tls.Role.STORE;
 import static java.util.Map.entry;
 
 import dev.pmesh.protocol.internal.link.OnBehalf;
+import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import java.security.cert.X509Certificate;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /** Which role may make which call. A call that is not listed is open to nobody. */
 public final class Access implements ServerInterceptor {
   private static final Context.Key<Identity> CALLER = Context.key("caller");
+  private static final Context.Key<SSLSession> SESSION = Context.key("session");
   private static final Set<Role> READERS = EnumSet.of(ADMIN, OWNER, AUDITOR, OPERATOR, CONTROL);
   private static final Map<String, Set<Role>> ROLES =
       Map.ofEntries(
@@ -51,6 +57,7 @@ public final class Access implements ServerInterceptor {
           entry("Admin/Commit", Set.of(ADMIN)),
           entry("Admin/Shadow", Set.of(ADMIN)),
           entry("Admin/SetCellState", Set.of(ADMIN)),
+          entry("Admin/Revoke", Set.of(ADMIN)),
           entry("Admin/Backup", Set.of(ADMIN)),
           entry("Admin/Approve", Set.of(OWNER)),
           entry("Admin/Waive", Set.of(OWNER)),
@@ -67,6 +74,14 @@ public final class Access implements ServerInterceptor {
     return Objects.requireNonNull(CALLER.get());
   }
 
+  /** The key of the certificate on this thread's call, or zero if it handles none. */
+  public static long certificate() throws SSLPeerUnverifiedException {
+    SSLSession session = SESSION.get();
+    return session == null
+        ? 0
+        : RevocationLists.key((X509Certificate) session.getPeerCertificates()[0]);
+  }
+
   @Override
   public <Q, A> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
@@ -80,7 +95,13 @@ public final class Access implements ServerInterceptor {
       call.close(Status.PERMISSION_DENIED.withDescription(why), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    return Contexts.interceptCall(Context.current().withValue(CALLER, peer), call, headers, next);
+    return Contexts.interceptCall(
+        Context.current()
+            .withValues(
+                CALLER, peer, SESSION, call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)),
+        call,
+        headers,
+        next);
   }
 
   private static String shortName(MethodDescriptor<?, ?> method) {

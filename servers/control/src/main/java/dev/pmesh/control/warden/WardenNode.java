@@ -16,6 +16,7 @@ import dev.pmesh.protocol.internal.link.LeaseLine;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Command;
@@ -82,6 +83,7 @@ public final class WardenNode implements Closeable {
     this.roots =
         new Failover(channels, () -> configuredRoots.stream().map(this::addressOf).toList());
     this.registry = new RegistryClient(roots);
+    warden.onDirectory(directory -> Revoked.obey(directory.getRevoked()));
     this.wills = new Wills(registry::file);
   }
 

@@ -8,21 +8,52 @@ import com.google.protobuf.Empty;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RegistryRequest;
+import dev.pmesh.protocol.wire.Revocation;
+import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.protocol.wire.RevokeRequest;
 import dev.pmesh.protocol.wire.RootState;
 import io.grpc.Status;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
   private static final Path SAMPLES = Path.of("src/test/resources/format-1");
   private static final RootState NEW = RootState.newBuilder().setFormat(Ledger.FORMAT).build();
+
+  @Test
+  void aRevokedCertificateCommitsNothingThroughARootThatLagsAndARestoreRecallsIt() {
+    Revocation stolen = RevocationLists.entry(new X500Principal("CN=ca"), BigInteger.TEN);
+    var revoke =
+        Ledger.command()
+            .setRevoke(
+                RevokeRequest.newBuilder()
+                    .setAdded(Revocations.newBuilder().addCertificates(stolen)));
+    Command thiefs = Ledger.command().setSettled(1).setCaller(RevocationLists.key(stolen)).build();
+    RootState backup = RootState.newBuilder().setFormat(Ledger.FORMAT).build();
+    Ledger live = new Ledger(backup);
+    assertThat(live.apply(thiefs).getCode()).isZero();
+    assertThat(live.apply(revoke.setCaller(thiefs.getCaller()).build()).getMessage())
+        .contains("revoke it with another");
+
+    live.apply(revoke.setCaller(1).build());
+    Ledger restored = new Ledger(backup);
+    restored.apply(Ledger.command().setRecalled(Memory.of(live.view().directory())).build());
+
+    for (Ledger root : List.of(live, new Ledger(live.save()), restored)) {
+      assertThat(root.apply(thiefs).getMessage()).contains("is revoked");
+      assertThat(root.apply(thiefs.toBuilder().setCaller(1).build()).getCode()).isZero();
+    }
+  }
 
   @Test
   void opensABackupOfFormat1() throws IOException {

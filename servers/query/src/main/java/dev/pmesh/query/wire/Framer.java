@@ -138,7 +138,10 @@ public final class Framer extends ByteToMessageDecoder {
       SSLEngine engine = tls.createSSLEngine();
       engine.setUseClientMode(false);
       engine.setNeedClientAuth(true);
-      context.pipeline().addFirst(new SslHandler(engine));
+      SslHandler secure = new SslHandler(engine);
+      // The engine closes by itself if the client's certificate is revoked.
+      var unused = secure.sslCloseFuture().addListener(ended -> close(context));
+      context.pipeline().addFirst(secure);
       encrypted = true;
     } else {
       fail(context, "28000", "TLS with a client certificate is required");

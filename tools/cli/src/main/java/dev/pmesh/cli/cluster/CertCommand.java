@@ -47,9 +47,21 @@ public final class CertCommand implements Subcommand {
     Preconditions.checkArgument(!name.isBlank(), "NAME is empty");
     Authority issuer = authority == null ? cluster.folder().authority() : Authority.open(authority);
     Credentials issued = issuer.issue(new Identity(role, name), dir, hosts);
+    String serial = issued.certificate().getSerialNumber().toString(16);
     output.result(
-        Map.of("identity", issued.identity().toString(), "dir", issued.dir().toString()),
-        "Wrote credentials for " + issued.identity() + " to " + issued.dir());
+        Map.of(
+            "identity",
+            issued.identity().toString(),
+            "dir",
+            issued.dir().toString(),
+            "serial",
+            serial),
+        "Wrote credentials for "
+            + issued.identity()
+            + " to "
+            + issued.dir()
+            + "\nTheir serial number is "
+            + serial);
     return OK;
   }
 }

@@ -11,6 +11,7 @@ import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.local.kafka.commit.GroupCommit;
 import dev.pmesh.local.witness.DiskWitness;
+import dev.pmesh.local.witness.Obedience;
 import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.local.witness.Verdict;
 import dev.pmesh.protocol.tls.Credentials;
@@ -70,6 +71,7 @@ public final class BrokerMain {
     String disk = "kafka/" + cluster.name() + "/" + cluster.brokers().get(index).client();
     DiskWitness witness =
         DiskWitness.of(disk, logs.resolve("count"), credentials, RootsOption.given());
+    witness.relayTo(new Obedience(logs.resolveSibling("."), all -> {}));
     witness.start(serving::get);
     NewDisks disks = new NewDisks(cluster.brokers().size(), index, logs);
     disks.markIfNew();

@@ -7,9 +7,11 @@ import dev.pmesh.local.health.LinkProbe;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.local.postgres.RevokedClients;
 import dev.pmesh.local.witness.DiskWitness;
 import dev.pmesh.local.witness.Farewell;
 import dev.pmesh.local.witness.Lives;
+import dev.pmesh.local.witness.Obedience;
 import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.local.witness.Verdict;
 import dev.pmesh.protocol.tls.Credentials;
@@ -119,6 +121,7 @@ public final class Keeper {
 
   public void run() throws IOException, InterruptedException {
     Copy self = shard.copies().get(shard.indexOf(node.name()));
+    witness.relayTo(new Obedience(node.dir(), new RevokedClients(node)::shutOut));
     new Listener(self, this::answer, allegiance::lose).start(node.credentials());
     shard.noteIn(node.dir());
     witness.start(() -> allegiance.standing().whole() && node.hasData());

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,6 +32,18 @@ final class LockFile {
       }
     } catch (NoSuchFileException unlocked) {
       // The last server stopped in order.
+    }
+  }
+
+  /** The server that runs on a folder. */
+  static Optional<ProcessHandle> holder(Path data) throws IOException {
+    try {
+      Matcher holder = HOLDER.matcher(Files.readString(data.resolve("postmaster.pid"), ISO_8859_1));
+      return holder.find() && !worksElsewhere(holder.group(), data)
+          ? ProcessHandle.of(Long.parseLong(holder.group()))
+          : Optional.empty();
+    } catch (NoSuchFileException stopped) {
+      return Optional.empty();
     }
   }
 

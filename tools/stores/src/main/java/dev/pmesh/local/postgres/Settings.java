@@ -3,6 +3,7 @@ package dev.pmesh.local.postgres;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import com.google.common.collect.Iterables;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -89,7 +90,9 @@ final class Settings {
     set("ssl_key_file", dir.resolve("key.pem").toString());
     set("hba_file", Files.writeString(dir.resolve("pg_hba.conf"), ACCESS).toString());
     set("ident_file", Files.writeString(dir.resolve("pg_ident.conf"), IDENTITIES).toString());
-    return Files.write(dir.resolve("postgresql.conf"), lines(values));
+    String revoked = "include_if_exists " + quote(RevokedClients.SETTING);
+    return Files.write(
+        dir.resolve("postgresql.conf"), Iterables.concat(lines(values), List.of(revoked)));
   }
 
   Map<String, String> values() {

@@ -35,6 +35,7 @@ public final class DiskWitness {
   private final @Nullable Function<DiskCount, RecordedCount> roots;
   private volatile @Nullable RecordedCount recorded;
   private volatile boolean unanswered;
+  private volatile @Nullable Obedience obedience;
 
   DiskWitness(String disk, Path file, @Nullable Function<DiskCount, RecordedCount> roots) {
     this.disk = disk;
@@ -89,6 +90,11 @@ public final class DiskWitness {
     thread.start();
   }
 
+  /** Has its calls carry revocations too. */
+  public void relayTo(Obedience store) {
+    obedience = store;
+  }
+
   /** Judges the disk as it is now. */
   public Verdict verdict() throws IOException {
     // In this order, since the disk's count rises first.
@@ -130,8 +136,15 @@ public final class DiskWitness {
         .setConfirmed(count.confirmed())
         .setLineage(count.lineage())
         .setRestored(count.restored());
+    Obedience store = obedience;
     try {
-      recorded = Objects.requireNonNull(roots).apply(request.build());
+      RecordedCount answer =
+          Objects.requireNonNull(roots)
+              .apply(request.setObeys(store == null ? 0 : store.obeyed()).build());
+      if (store != null && answer.hasRevoked()) {
+        store.hear(answer.getRevoked());
+      }
+      recorded = answer;
       unanswered = false;
     } catch (StatusRuntimeException e) {
       unanswered = true;

@@ -8,6 +8,7 @@ import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.LeaseRequest.Fetch;
+import dev.pmesh.protocol.wire.PolicyUpdate;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -168,7 +169,7 @@ public abstract class Grantor {
       shelf.add(policy);
       // Holders fetch a first policy, each from just one of its grantors.
       if (previous > 0) {
-        broadcast(notice().setUpdate(shelf.from(previous)).build());
+        broadcast(update(notice(), shelf.from(previous)).build());
       }
     }
   }
@@ -197,17 +198,20 @@ public abstract class Grantor {
     if (request.hasSentNanos()) {
       session.askedAt = request.getSentNanos();
       notice.setGrant(grant(session));
+    }
+    if (request.getFetch() != Fetch.NOTHING && session.held < version()) {
+      update(notice, request.getFetch() == Fetch.DELTA ? shelf.from(session.held) : shelf.whole());
+    }
+    if (notice.hasGrant() || notice.hasUpdate()) {
       if (request.getDirectoryRevision() < directory.getRevision()) {
         notice.setDirectory(directory);
       }
-    }
-    if (request.getFetch() != Fetch.NOTHING && session.held < version()) {
-      notice.setUpdate(
-          request.getFetch() == Fetch.DELTA ? shelf.from(session.held) : shelf.whole());
-    }
-    if (notice.hasGrant() || notice.hasUpdate()) {
       session.out.accept(notice.build());
     }
+  }
+
+  private LeaseNotice.Builder update(LeaseNotice.Builder notice, PolicyUpdate update) {
+    return notice.setUpdate(update).setNeedsRevision(directory.getRevokedAt());
   }
 
   private Grant grant(Session session) {

@@ -103,9 +103,6 @@ public final class Holder {
     if (notice.hasReserve() && notice.getReserve().getHolder() == incarnation) {
       reserve.add(notice.getReserve());
     }
-    if (!notice.hasUpdate() || !install(notice.getUpdate())) {
-      extend();
-    }
     if (notice.getDirectory().getRevision() > directory.getRevision()) {
       directory = notice.getDirectory();
       boolean announced = reserving && reserve.hear(directory);
@@ -113,6 +110,11 @@ public final class Holder {
       if (announced) {
         broadcast(request().build());
       }
+    }
+    // An edition may stand for a revocation, which is in the directory.
+    boolean ready = notice.hasUpdate() && directory.getRevision() >= notice.getNeedsRevision();
+    if (!ready || !install(notice.getUpdate())) {
+      extend();
     }
     if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.edition()) {
       fetchFrom(grantor);

@@ -6,6 +6,7 @@ import dev.pmesh.protocol.wire.Grant;
 import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.LeaseRequest;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** A warden: holds grants from a majority of the roots, and hands them down to enforcers. */
@@ -13,6 +14,7 @@ public final class Warden extends Grantor {
   private final long incarnation;
   private final Holder holder;
   private final Clerk clerk;
+  private Consumer<Directory> onDirectory = directory -> {};
   private long lowestVersion;
   private long otherLineage;
   private boolean leaving;
@@ -41,6 +43,11 @@ public final class Warden extends Grantor {
   /** The side that talks to the roots. */
   public Holder holder() {
     return holder;
+  }
+
+  /** The listener has each directory before any enforcer does, and before the roots hear of it. */
+  public void onDirectory(Consumer<Directory> listener) {
+    onDirectory = listener;
   }
 
   /** Hands down no older version, whatever the roots grant: they may have gone back in time. */
@@ -107,6 +114,7 @@ public final class Warden extends Grantor {
 
     @Override
     public void directory(Directory directory) {
+      onDirectory.accept(directory);
       announce(directory);
     }
 

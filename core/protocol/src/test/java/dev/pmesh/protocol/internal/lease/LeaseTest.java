@@ -174,6 +174,23 @@ class LeaseTest {
     deliver();
   }
 
+  @Test
+  void anEditionThatStandsForARevocationIsHeldOnlyWithItsDirectory() {
+    down.dropDirectories = true;
+    Directory revoked = directory(2, 1, 2, 3).toBuilder().setRevokedAt(2).build();
+
+    roots.forEach(root -> root.applied(LINEAGE, V2, revoked));
+    deliver();
+    assertThat(user.policy.version()).isEqualTo(1);
+
+    down.dropDirectories = false;
+    now += SECOND;
+    enforcer.renew("warden");
+    deliver();
+    assertThat(user.policy.version()).isEqualTo(2);
+    assertThat(enforcer.directory()).isEqualTo(revoked);
+  }
+
   private void renewWarden() {
     IntStream.range(0, 3).forEach(i -> warden.holder().renew("root" + i));
     deliver();
@@ -202,19 +219,18 @@ class LeaseTest {
   private final class Wire {
     final Queue<Runnable> queue = new ArrayDeque<>();
     boolean dropUpdates;
+    boolean dropDirectories;
 
     Wire(String name, Holder holder, Grantor grantor) {
       wires.add(this);
       Grantor.Session session =
-          grantor.open(
-              "holder",
-              notice ->
-                  queue.add(
-                      () ->
-                          holder.receive(
-                              name,
-                              dropUpdates ? notice.toBuilder().clearUpdate().build() : notice)));
+          grantor.open("holder", notice -> queue.add(() -> holder.receive(name, thinned(notice))));
       holder.connect(name, request -> queue.add(() -> grantor.receive(session, request)));
+    }
+
+    private LeaseNotice thinned(LeaseNotice notice) {
+      LeaseNotice rest = dropUpdates ? notice.toBuilder().clearUpdate().build() : notice;
+      return dropDirectories ? rest.toBuilder().clearDirectory().build() : rest;
     }
   }
 

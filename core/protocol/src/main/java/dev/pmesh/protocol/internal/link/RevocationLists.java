@@ -1,0 +1,81 @@
+package dev.pmesh.protocol.internal.link;
+
+import com.google.common.hash.Hashing;
+import dev.pmesh.protocol.wire.Revocation;
+import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.protocol.wire.SignedList;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import javax.security.auth.x500.X500Principal;
+
+/** Makes, merges and compares lists of revoked certificates. */
+public final class RevocationLists {
+  private RevocationLists() {}
+
+  public static Revocation entry(X500Principal issuer, BigInteger serial) {
+    return Revocation.newBuilder().setIssuer(name(issuer)).setSerial(serial.toString(16)).build();
+  }
+
+  public static Revocations of(X509Certificate certificate) {
+    return Revocations.newBuilder().addCertificates(entry(certificate)).build();
+  }
+
+  public static Revocation entry(X509Certificate certificate) {
+    return entry(certificate.getIssuerX500Principal(), certificate.getSerialNumber());
+  }
+
+  public static String name(X500Principal issuer) {
+    return issuer.getName(X500Principal.CANONICAL);
+  }
+
+  /** Stands for one certificate. */
+  public static long key(Revocation entry) {
+    return Hashing.sha256()
+        .hashString(entry.getSerial() + " " + entry.getIssuer(), StandardCharsets.UTF_8)
+        .asLong();
+  }
+
+  public static long key(X509Certificate certificate) {
+    return key(entry(certificate));
+  }
+
+  /** The serial numbers of one authority. */
+  public static List<BigInteger> serials(Revocations all, String issuer) {
+    return all.getCertificatesList().stream()
+        .filter(entry -> entry.getIssuer().equals(issuer))
+        .map(entry -> new BigInteger(entry.getSerial(), 16))
+        .toList();
+  }
+
+  /**
+   * All of the first, in its order, and what the second adds. Of two signed lists the longer stays.
+   */
+  public static Revocations union(Revocations first, Revocations second) {
+    Map<List<String>, Revocation> entries = new LinkedHashMap<>();
+    Map<String, SignedList> lists = new LinkedHashMap<>();
+    for (Revocations some : List.of(first, second)) {
+      some.getCertificatesList()
+          .forEach(
+              entry -> entries.putIfAbsent(List.of(entry.getIssuer(), entry.getSerial()), entry));
+      for (SignedList list : some.getListsList()) {
+        lists.merge(
+            list.getIssuer(), list, (old, next) -> next.getSize() > old.getSize() ? next : old);
+      }
+    }
+    return Revocations.newBuilder()
+        .addAllCertificates(entries.values())
+        .addAllLists(lists.values())
+        .build();
+  }
+
+  /** Zero while nothing is revoked. */
+  public static long digest(Revocations all) {
+    return all.getCertificatesCount() == 0
+        ? 0
+        : Hashing.sha256().hashBytes(all.toByteArray()).asLong();
+  }
+}

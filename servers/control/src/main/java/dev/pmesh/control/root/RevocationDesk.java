@@ -1,0 +1,62 @@
+package dev.pmesh.control.root;
+
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.wire.DiskCount;
+import dev.pmesh.protocol.wire.RegistryRequest;
+import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.protocol.wire.RevokeProgress;
+import dev.pmesh.protocol.wire.RevokeRequest;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Commits revocations, and follows their fence. For those who hold leases it is an edition like any
+ * other. Stores hold none, so each must say that it obeys.
+ */
+record RevocationDesk(Consensus consensus, Survey survey, Channels channels) {
+  private static final String OBEYS = "obeys/";
+
+  RevokeProgress revoke(RevokeRequest request, String admin) throws IOException {
+    if (request.hasAdded()) {
+      RevokeRequest.Builder signed = request.toBuilder();
+      signed
+          .getAddedBuilder()
+          .getCertificatesBuilderList()
+          .forEach(entry -> entry.setAdmin(admin).setMillis(System.currentTimeMillis()));
+      consensus.write(Ledger.command().setRevoke(signed));
+    }
+    Ledger ledger = consensus.read();
+    RevokeProgress.Builder progress = RevokeProgress.newBuilder();
+    new FenceWatch(ledger.inForce().edition(), ledger, survey, channels)
+        .follow(progress::setFence)
+        .ifPresent(last -> progress.setFence(last.setFenced(true)));
+    long digest = RevocationLists.digest(ledger.view().directory().getRevoked());
+    ledger.valueKeys(WitnessService.DISKS).stream()
+        .map(key -> key.substring(WitnessService.DISKS.length()))
+        .filter(store -> obeyedBy(store, ledger) != digest)
+        .sorted()
+        .forEach(progress::addStores);
+    return progress.build();
+  }
+
+  /** Records what a store obeys, and gives what it lacks. */
+  static Optional<Revocations> hear(DiskCount store, Consensus consensus) throws IOException {
+    Ledger ledger = consensus.local().orElseThrow(Consensus::notMember);
+    Revocations all = ledger.view().directory().getRevoked();
+    if (store.getObeys() != RevocationLists.digest(all)) {
+      return Optional.of(all);
+    }
+    long recorded = obeyedBy(store.getDisk(), ledger);
+    if (store.getObeys() != 0 && recorded != store.getObeys() && !ledger.view().suspended()) {
+      consensus.registry(WitnessService.swap(OBEYS + store.getDisk(), recorded, store.getObeys()));
+    }
+    return Optional.empty();
+  }
+
+  private static long obeyedBy(String store, Ledger ledger) {
+    return WitnessService.number(
+        ledger.read(RegistryRequest.newBuilder().setKey(OBEYS + store).build()));
+  }
+}

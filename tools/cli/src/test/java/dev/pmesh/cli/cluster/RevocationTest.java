@@ -1,0 +1,107 @@
+package dev.pmesh.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.net.HostAndPort;
+import dev.pmesh.cluster.ClusterFolder;
+import dev.pmesh.cluster.Place;
+import dev.pmesh.cluster.Place.Kind;
+import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
+import io.grpc.StatusRuntimeException;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+
+/** An operator's key is stolen. It opens control nodes, brokers and databases. */
+class RevocationTest extends WholeSite {
+  @Test
+  void aStolenKeyIsShutOutEverywhereOnceTheCommandReturnsAndItsNamesakeIsNot() throws Exception {
+    up(1, 1);
+    apply("matchmaking");
+    ClusterFolder folder = cluster.folder();
+    Credentials honest = folder.credentials(Role.OPERATOR);
+    Credentials stolen = folder.authority().issue(honest.identity(), dir.resolve("stolen"));
+    List<Place> copies = cluster.places(Kind.DATABASE);
+    List<Place> brokers = cluster.places(Kind.BROKER);
+    Stream.concat(copies.stream(), brokers.stream())
+        .parallel()
+        .forEach(store -> awaitWitnessed(List.of(store)));
+    List<SSLSocket> open = new ArrayList<>();
+    for (Place broker : brokers) {
+      open.add(connect(broker, stolen));
+      ask(Iterables.getLast(open));
+    }
+    List<Connection> sessions = new ArrayList<>();
+    for (Place copy : copies) {
+      eventually(() -> sessions.add(logIn(copy, stolen)));
+    }
+    String file = stolen.certFile().toString();
+
+    cluster.child(brokers.get(0)).pause();
+    eventually(
+        () ->
+            assertThat(pmesh(3, "control", "revoke", file, "--timeout=2"))
+                .endsWith("confirmed by kafka/queue0/" + brokers.get(0).address() + "\n"));
+    cluster.child(brokers.get(0)).resume();
+    assertThat(pmesh(0, "control", "revoke", file))
+        .contains(stolen.certificate().getSerialNumber().toString(16) + " is shut out: admin");
+
+    for (Connection session : sessions) {
+      assertThat(session.isValid(0)).isFalse();
+    }
+    for (Place copy : copies) {
+      assertThatThrownBy(() -> logIn(copy, stolen)).isInstanceOf(SQLException.class);
+      eventually(() -> logIn(copy, honest).close());
+    }
+    for (SSLSocket broker : open) {
+      assertThatThrownBy(() -> ask(broker)).isInstanceOf(IOException.class);
+    }
+    for (Place broker : brokers) {
+      assertThatThrownBy(() -> ask(connect(broker, stolen))).isInstanceOf(IOException.class);
+      eventually(() -> ask(connect(broker, honest)));
+    }
+    try (var thief = new AdminClient(stolen, folder.controlAddresses(), Duration.ofSeconds(1));
+        var operator = new AdminClient(honest, folder.controlAddresses())) {
+      assertThatThrownBy(thief::version).isInstanceOf(StatusRuntimeException.class);
+      assertThat(operator.version()).isOne();
+    }
+    apply("");
+    assertThat(admin.version()).isEqualTo(2);
+  }
+
+  private static SSLSocket connect(Place node, Credentials as) throws IOException {
+    HostAndPort address = HostAndPort.fromString(node.address());
+    var socket =
+        (SSLSocket)
+            as.sslContext(peer -> true)
+                .getSocketFactory()
+                .createSocket(address.getHost(), address.getPort());
+    socket.startHandshake();
+    return socket;
+  }
+
+  /** Asks a broker for its API's versions, and throws unless it answers. */
+  private static void ask(SSLSocket broker) throws IOException {
+    broker.getOutputStream().write(new byte[] {0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, -1, -1});
+    DataInputStream in = new DataInputStream(broker.getInputStream());
+    in.skipNBytes(in.readInt());
+  }
+
+  private static Connection logIn(Place copy, Credentials as) throws SQLException {
+    var source = Postgres.dataSource(List.of(copy.address()), as);
+    source.setTargetServerType("any");
+    return source.getConnection();
+  }
+}

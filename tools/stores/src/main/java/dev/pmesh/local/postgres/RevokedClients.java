@@ -1,0 +1,157 @@
+package dev.pmesh.local.postgres;
+
+import dev.pmesh.protocol.internal.link.KeptRevocations;
+import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.protocol.wire.SignedList;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps revoked certificates out of a server. PostgreSQL refuses one only by its authority's signed
+ * list, and leaves open sessions alone. Once it has any list, it refuses the clients of every
+ * authority that has none, so the first is put in force only when all have one.
+ */
+public record RevokedClients(PostgresNode node) {
+  static final String SETTING = "revoked.conf";
+
+  /**
+   * Throws unless no holder of these certificates has a session or can get one. It does what it can
+   * first.
+   */
+  public void shutOut(Revocations all) throws IOException {
+    if (all.getCertificatesCount() == 0) {
+      return;
+    }
+    Path conf = node.dir().resolve("conf");
+    Path lists = conf.resolve("revoked-" + Long.toHexString(RevocationLists.digest(all)) + ".pem");
+    List<X509Certificate> trusted = List.of(node.credentials().trustManager().getAcceptedIssuers());
+    List<SignedList> signed =
+        trusted.stream().flatMap(authority -> listOf(authority, all).stream()).toList();
+    boolean whole = signed.size() == trusted.size();
+    boolean listed = whole || Files.exists(conf.resolve(SETTING));
+    if (listed) {
+      // All of them, as an authority may be about to be trusted.
+      write(
+          lists,
+          all.getListsList().stream().map(RevokedClients::pem).collect(Collectors.joining()));
+      write(conf.resolve(SETTING), "ssl_crl_file = " + Settings.quote(lists.toString()) + "\n");
+    }
+    Optional<ProcessHandle> server = LockFile.holder(node.data());
+    if (server.isPresent()) {
+      // By a signal, since the server may refuse this node until it has a new authority's list.
+      Programs.run(List.of("sh", "-c", "kill -HUP " + server.get().pid()));
+      try (Connection session = node.control()) {
+        if (listed) {
+          requireLoaded(session, lists);
+          endHandshakes(session, server.get());
+        }
+        endSessions(session, all);
+      } catch (SQLException e) {
+        throw new IOException("cannot end the sessions of revoked certificates", e);
+      }
+    }
+    if (!whole
+        || signed.stream()
+            .anyMatch(
+                list -> list.getSize() < RevocationLists.serials(all, list.getIssuer()).size())) {
+      throw new IOException(
+          "PostgreSQL needs each authority's list: run 'pmesh control revoke --authority DIR'");
+    }
+  }
+
+  private static Optional<SignedList> listOf(X509Certificate authority, Revocations all) {
+    return all.getListsList().stream().filter(list -> isBy(authority, list)).findAny();
+  }
+
+  private static boolean isBy(X509Certificate authority, SignedList list) {
+    try {
+      var parsed =
+          (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list.getDer().newInput());
+      parsed.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException anothers) {
+      return false;
+    }
+  }
+
+  private static String pem(SignedList list) {
+    String lines =
+        Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(list.getDer().toByteArray());
+    return "-----BEGIN X509 CRL-----\n" + lines + "\n-----END X509 CRL-----\n";
+  }
+
+  private static void write(Path file, String text) throws IOException {
+    KeptRevocations.replace(file, text.getBytes(StandardCharsets.UTF_8));
+    // The server may run as another user.
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+  }
+
+  private static void requireLoaded(Connection session, Path lists)
+      throws SQLException, IOException {
+    if (!column(session, "SHOW ssl_crl_file").contains(lists.toString())) {
+      throw new IOException("the server has not loaded " + lists + " yet");
+    }
+  }
+
+  /**
+   * A client that connected before the list was loaded can still log in, and is in no view until
+   * then.
+   */
+  private static void endHandshakes(Connection session, ProcessHandle server) throws SQLException {
+    List<ProcessHandle> children = server.children().toList();
+    Set<String> known = column(session, "SELECT pid FROM pg_stat_activity");
+    children.stream()
+        .filter(child -> !known.contains("" + child.pid()))
+        .forEach(ProcessHandle::destroy);
+  }
+
+  /**
+   * Whatever their authority, whose name the view may cut short. Another's client just connects
+   * again.
+   */
+  private static void endSessions(Connection session, Revocations all)
+      throws SQLException, IOException {
+    String serials =
+        all.getCertificatesList().stream()
+            .map(entry -> new BigInteger(entry.getSerial(), 16).toString())
+            .collect(Collectors.joining(","));
+    if (column(
+            session,
+            "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_ssl WHERE client_serial = ANY ('{"
+                + serials
+                + "}')")
+        .contains("f")) {
+      throw new IOException("a session of a revoked certificate has not ended yet");
+    }
+  }
+
+  private static Set<String> column(Connection session, String query) throws SQLException {
+    Set<String> values = new HashSet<>();
+    try (Statement statement = session.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      while (rows.next()) {
+        values.add(rows.getString(1));
+      }
+    }
+    return values;
+  }
+}
