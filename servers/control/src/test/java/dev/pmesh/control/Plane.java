@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,9 +65,10 @@ final class Plane implements AutoCloseable {
     this.dir = dir;
     this.term = term;
     authority = Authority.open(dir.resolve("ca"));
-    roots = IntStream.range(0, rootCount).mapToObj(i -> "c" + i).toList();
+    roots =
+        new CopyOnWriteArrayList<>(IntStream.range(0, rootCount).mapToObj(i -> "c" + i).toList());
     roots.forEach(this::relocate);
-    cells.put("cell0", roots.subList(0, 3));
+    cells.put("cell0", List.copyOf(roots.subList(0, 3)));
     roots.forEach(this::start);
     admin = client(Role.ADMIN, "admin");
     awaitWhole();

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Failover;
@@ -33,6 +34,7 @@ import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RevokeProgress;
 import dev.pmesh.protocol.wire.RevokeRequest;
+import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
@@ -325,6 +327,28 @@ public final class AdminClient implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(ONE_ROUND.dividedBy(2));
       step = everLonger(QUICK, admin -> admin.revoke(RevokeRequest.getDefaultInstance()));
     }
+  }
+
+  /**
+   * Makes five roots of three, and returns once all serve. The two must be running, on empty
+   * folders.
+   */
+  public void addRoots(List<Member> added) {
+    call(SLOW, admin -> admin.addRoots(Directories.roster(added)));
+    call(
+        QUICK,
+        admin -> {
+          List<NodeStatus> members =
+              admin.status(NOTHING).getNodesList().stream()
+                  .filter(node -> node.getRoot().getPhase() == RootReport.Phase.MEMBER)
+                  .toList();
+          if (members.size() < 5) {
+            throw Status.UNAVAILABLE
+                .withDescription("the roots are added, but not all five serve yet")
+                .asRuntimeException();
+          }
+          return members;
+        });
   }
 
   /** The roots' whole state, as a root's {@code --restore} reads it. */

@@ -7,6 +7,7 @@ import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.Replies;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.wire.AdminGrpc;
 import dev.pmesh.protocol.wire.ApproveReply;
 import dev.pmesh.protocol.wire.ApproveRequest;
@@ -27,6 +28,7 @@ import dev.pmesh.protocol.wire.ObservedRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.RevokeProgress;
 import dev.pmesh.protocol.wire.RevokeRequest;
+import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
@@ -48,15 +50,17 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private final Consensus consensus;
   private final PolicyDesk desk;
   private final CopyDesk copies;
+  private final RootList roots;
   private final Survey survey;
   private final Channels channels;
 
   AdminService(
-      Consensus consensus, PolicyDesk desk, CopyDesk copies, Survey survey, Channels channels) {
+      Consensus consensus, PolicyDesk desk, CopyDesk copies, RootList roots, Channels channels) {
+    this.roots = roots;
     this.copies = copies;
     this.consensus = consensus;
     this.desk = desk;
-    this.survey = survey;
+    this.survey = new Survey(channels, roots::all);
     this.channels = channels;
   }
 
@@ -140,6 +144,13 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         () ->
             new RevocationDesk(consensus, survey, channels)
                 .revoke(request, Access.caller().name()));
+  }
+
+  @Override
+  public void addRoots(Roster added, StreamObserver<Empty> out) {
+    Replies.none(
+        out,
+        () -> roots.add(Directories.members(added), consensus.read().view().directory(), channels));
   }
 
   @Override

@@ -19,7 +19,6 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -30,13 +29,13 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
   private final Supplier<Incarnation> current;
   private final Granting granting;
   private final Consumer<Member> onWaitingRoot;
-  private final Set<String> roots;
+  private final RootList roots;
 
   ConsensusService(
       Supplier<Incarnation> current,
       Granting granting,
       Consumer<Member> onWaitingRoot,
-      Set<String> roots) {
+      RootList roots) {
     this.onWaitingRoot = onWaitingRoot;
     this.current = current;
     this.granting = granting;
@@ -108,7 +107,7 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
   }
 
   private boolean callerIsRoot() {
-    return roots.contains(Access.caller().name());
+    return roots.has(Access.caller().name());
   }
 
   private static void require(boolean allowed) {

@@ -37,7 +37,11 @@ final class Peers {
   Peers(Channels channels, List<Member> roots, Runnable onNews) {
     this.channels = channels;
     this.onNews = onNews;
-    roots.forEach(root -> addresses.put(root.name(), root.address()));
+    include(roots);
+  }
+
+  void include(List<Member> roots) {
+    roots.forEach(root -> addresses.putIfAbsent(root.name(), root.address()));
   }
 
   /** For a lasting user, since gRPC keeps a watcher until the connection ends. */

@@ -42,7 +42,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,10 +60,11 @@ public final class RootNode implements Closeable {
   private final Channels channels;
   private final Runnable onReplaced;
   private final RootDisk disk;
+  private final RootList roots;
   private final FirstUse firstUse;
   private final Remains backup;
   private final Peers peers;
-  private final LeaderWatch leaderWatch;
+
   private final Granting granting = new Granting();
   private final PolicyCompiler compiler = new PolicyCompiler();
   private final CompilerWarmUp rehearsal = new CompilerWarmUp(compiler);
@@ -77,6 +77,7 @@ public final class RootNode implements Closeable {
   private final ConsentDesk choices;
   private final MemberReports members;
   private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
+  private LeaderWatch leaderWatch;
   private long seatedAt;
   private boolean toldOfEmptyRoots;
   private volatile Incarnation current;
@@ -94,10 +95,10 @@ public final class RootNode implements Closeable {
     firstUse = new FirstUse(credentials.dir());
     Path restore = config.restore();
     backup = restore == null ? Remains.NONE : Remains.ofBackup(StateFile.read(restore));
-    var others = config.roots().stream().filter(root -> !root.name().equals(config.name()));
-    peers = new Peers(channels, others.toList(), news::release);
+    roots = new RootList(config);
+    peers = new Peers(channels, others(), news::release);
     peers.watchConnections();
-    leaderWatch = new LeaderWatch(config.roots().size());
+    leaderWatch = new LeaderWatch(roots.all().size());
     current = incarnate(RootReport.getDefaultInstance(), Farewells.Ending.NONE);
     consensus = new Consensus(() -> current, channels);
     pulse = new Pulse(() -> current, consensus);
@@ -113,7 +114,7 @@ public final class RootNode implements Closeable {
   }
 
   public List<BindableService> services() {
-    Survey survey = new Survey(channels, config.roots());
+    Survey survey = new Survey(channels, roots::all);
     return List.of(
         new ConsensusService(
             () -> current,
@@ -122,8 +123,8 @@ public final class RootNode implements Closeable {
               peers.heardFrom(waiting);
               unsettle();
             },
-            config.roots().stream().map(Member::name).collect(Collectors.toSet())),
-        new AdminService(consensus, desk, copies, survey, channels),
+            roots),
+        new AdminService(consensus, desk, copies, roots, channels),
         new ConsentService(
             consensus, choices, new ConsentFence(consensus, survey, channels), members),
         new WitnessService(consensus, config.longestTerm()),
@@ -221,7 +222,7 @@ public final class RootNode implements Closeable {
     List<RootReport> others = peers.reports();
     // Just after a cold start, a holder may yet show that the disks were rolled back.
     return !current.foundedWithin(JUST_FOUNDED)
-        && others.size() == config.roots().size() - 1
+        && others.size() == roots.all().size() - 1
         && others.stream().allMatch(other -> other.getPhase() == RootReport.Phase.MEMBER);
   }
 
@@ -246,7 +247,11 @@ public final class RootNode implements Closeable {
     }
     checkForRollback();
     current.ledger().ifPresent(rehearsal::consider);
-    Membership membership = new Membership(config.roots().size(), report(), peers.reports());
+    List<RootReport> others = peers.reports();
+    if (grows(others)) {
+      return true;
+    }
+    Membership membership = new Membership(report().getRoots(), report(), others);
     Membership.Action action = membership.next();
     if (action != Membership.Action.WAIT) {
       LOG.info("Root {} ({}): {}", config.name(), hex(current.seat()), action);
@@ -273,6 +278,25 @@ public final class RootNode implements Closeable {
       }
     }
     return action != Membership.Action.WAIT;
+  }
+
+  private List<Member> others() {
+    return roots.all().stream().filter(root -> !root.name().equals(config.name())).toList();
+  }
+
+  /** Starts over if there are more roots than this incarnation knew of. */
+  private boolean grows(List<RootReport> others) throws IOException {
+    for (RootReport other : others) {
+      roots.growTo(other.getGrown());
+    }
+    if (report().getGrown().equals(roots.grown())) {
+      return false;
+    }
+    LOG.info("Root {} starts over, as one of {}", config.name(), roots.all().size());
+    peers.include(others());
+    leaderWatch = new LeaderWatch(roots.all().size());
+    restart();
+    return true;
   }
 
   private void serve() throws IOException {
@@ -366,6 +390,8 @@ public final class RootNode implements Closeable {
         .setPledgedEpoch(disk.pledgedEpoch())
         .addAllFarewells(Farewells.kept(last, ending, remains.position()))
         .setSeatedAt(seatedAt)
+        .setGrown(roots.grown())
+        .setRoots(roots.all().size())
         .setFirstUse(firstUse.isProved())
         .setBeganMillis(System.currentTimeMillis())
         .getSeatBuilder()

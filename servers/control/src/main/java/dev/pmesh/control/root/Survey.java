@@ -13,13 +13,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Asks all control nodes at once how they are. */
 final class Survey {
   private final Channels channels;
-  private final List<Member> roots;
+  private final Supplier<List<Member>> roots;
 
-  Survey(Channels channels, List<Member> roots) {
+  Survey(Channels channels, Supplier<List<Member>> roots) {
     this.channels = channels;
     this.roots = roots;
   }
@@ -27,7 +28,7 @@ final class Survey {
   /** One status for each node, by name. Those that do not answer in time are marked so. */
   CompletableFuture<List<NodeStatus>> take(Directory directory, Duration patience) {
     Map<String, Member> nodes = new TreeMap<>();
-    roots.forEach(root -> nodes.put(root.name(), root));
+    roots.get().forEach(root -> nodes.put(root.name(), root));
     Directories.auditCells(directory)
         .forEach(cell -> cell.wardens().forEach(warden -> nodes.put(warden.name(), warden)));
     Directories.roots(directory).forEach(root -> nodes.put(root.name(), root));

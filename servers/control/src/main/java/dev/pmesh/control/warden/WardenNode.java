@@ -33,8 +33,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -62,6 +64,7 @@ public final class WardenNode implements Closeable {
   private final LeaseEndpoint endpoint = new LeaseEndpoint(warden, thread);
   private final LeaseLine.Origin origin;
   private final Map<String, LeaseLine> lines = new HashMap<>();
+  private final Set<String> dialled = new HashSet<>();
   private final Failover roots;
   private final RegistryClient registry;
   private final Wills wills;
@@ -80,8 +83,7 @@ public final class WardenNode implements Closeable {
     this.origin =
         new LeaseLine.Origin(
             warden.holder(), thread, thread.channels(credentials), LeaseLine.Level.ROOT);
-    this.roots =
-        new Failover(channels, () -> configuredRoots.stream().map(this::addressOf).toList());
+    this.roots = new Failover(channels, () -> knownRoots().stream().map(this::addressOf).toList());
     this.registry = new RegistryClient(roots);
     warden.onDirectory(directory -> Revoked.obey(directory.getRevoked()));
     this.wills = new Wills(registry::file);
@@ -90,8 +92,8 @@ public final class WardenNode implements Closeable {
   public void start() {
     // Until it knows whose warden it is, and so what its disk has seen.
     thread.execute(() -> warden.handDownFrom(Long.MAX_VALUE));
-    thread.execute(() -> configuredRoots.forEach(root -> dial(root, addressOf(root))));
-    thread.repeat(() -> REVIEW, () -> running, () -> configuredRoots.forEach(this::followRoster));
+    thread.execute(() -> configuredRoots.forEach(this::followRoster));
+    thread.repeat(() -> REVIEW, () -> running, () -> knownRoots().forEach(this::followRoster));
     spawn("pmesh-register", this::register);
     spawn("pmesh-witness", this::witness);
   }
@@ -142,6 +144,11 @@ public final class WardenNode implements Closeable {
             .whenComplete((receipt, failure) -> thread.execute(() -> answer.accept(receipt)));
   }
 
+  /** Roots may have been added since it got its flags. */
+  private List<Member> knownRoots() {
+    return Directories.union(configuredRoots, Directories.roots(directory()));
+  }
+
   private String addressOf(Member root) {
     return Directories.roots(directory()).stream()
         .filter(seated -> seated.name().equals(root.name()))
@@ -168,6 +175,9 @@ public final class WardenNode implements Closeable {
   private void followRoster(Member root) {
     LeaseLine line = lines.get(root.name());
     String seated = addressOf(root);
+    if (dialled.add(root.name())) {
+      dial(root, seated);
+    }
     if (line == null || line.ended()) {
       return;
     }

@@ -94,6 +94,8 @@ public final class Membership {
     // A newcomer can win an election before it is in the roster, and must then admit itself.
     return Stream.concat(Stream.of(self), others.stream())
         .filter(RootReport::getLeader)
+        // Roots that are to be added wait until the others count them.
+        .filter(leader -> leader.getRoots() == 0 || leader.getRoots() == roots)
         .filter(leader -> self.getPhase() == Phase.WAITING || inMyGroup(leader))
         .filter(
             leader ->

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.link;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.Empty;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.Member;
@@ -7,9 +8,12 @@ import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Endpoint;
 import dev.pmesh.protocol.wire.LeasesGrpc;
+import dev.pmesh.protocol.wire.Roster;
 import io.grpc.Channel;
 import io.grpc.Deadline;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Reads the directory of roots and cells that control nodes hand out. */
@@ -34,7 +38,25 @@ public final class Directories {
   }
 
   public static List<Member> roots(Directory directory) {
-    return directory.getRoster().getSeatsList().stream()
+    return members(directory.getRoster());
+  }
+
+  /** With no incarnations. */
+  public static Roster roster(List<Member> roots) {
+    Roster.Builder roster = Roster.newBuilder();
+    roots.forEach(root -> roster.addSeatsBuilder().setName(root.name()).setAddress(root.address()));
+    return roster.build();
+  }
+
+  /** The first, and those of the second whose names they lack. */
+  public static List<Member> union(List<Member> first, List<Member> second) {
+    Map<String, Member> byName = new LinkedHashMap<>();
+    Iterables.concat(first, second).forEach(member -> byName.putIfAbsent(member.name(), member));
+    return List.copyOf(byName.values());
+  }
+
+  public static List<Member> members(Roster roster) {
+    return roster.getSeatsList().stream()
         .map(seat -> new Member(seat.getName(), seat.getAddress()))
         .toList();
   }
