@@ -162,6 +162,7 @@ public final class AuditNode implements AutoCloseable {
     store.expireNext(System.currentTimeMillis(), environment.retention());
     store.upkeep(System.nanoTime());
     FlowScan.summarizeNext(store);
+    store.packNext();
   }
 
   @Override

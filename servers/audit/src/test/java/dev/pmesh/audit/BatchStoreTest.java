@@ -39,6 +39,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchStoreTest {
   private static final String LOG = "000000000001.log";
@@ -48,7 +50,7 @@ class BatchStoreTest {
 
   @Test
   void everyConfirmedBatchSurvivesFailingWritesAndPowerLosses() throws IOException {
-    for (int seed = 0; seed < 20; seed++) {
+    for (int seed = 0; seed < 40; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       MemoryDisk current = new MemoryDisk();
       BatchStore store = store(current);
@@ -61,6 +63,9 @@ class BatchStoreTest {
           store.commit(List.of(next));
           confirmed.add(next.batch());
           store.upkeep(0);
+          if (seed >= 20) {
+            store.packNext();
+          }
         } catch (IOException e) {
           assertThat(current.full || current.failSync).isTrue();
         }
@@ -75,8 +80,9 @@ class BatchStoreTest {
     }
   }
 
-  @Test
-  void indexesAgreeWithAPlainListInMemoryAndOnDisk() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexesAgreeWithAPlainListInMemoryAndOnDisk(boolean packed) throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     BatchStore store = store(disk);
     List<Batch> all = new ArrayList<>();
@@ -91,6 +97,14 @@ class BatchStoreTest {
       }
     }
     assertThat(disk.list()).contains(INDEX);
+    if (packed) {
+      long before = store.bytes();
+      for (int i = 0; i < store.segments().size(); i++) {
+        store.packNext();
+      }
+      assertThat(disk.list()).doesNotContain(LOG, INDEX);
+      assertThat(store.bytes()).isLessThan(before / 2);
+    }
     assertThat(contents(store)).containsExactlyInAnyOrderElementsOf(all);
 
     for (int i = 0; i < 100; i++) {
@@ -132,6 +146,24 @@ class BatchStoreTest {
     assertThat(store.holdings().epoch()).isNotEqualTo(epoch);
     assertThat(store.holdings().contains(IdSet.run(7, 0, 1))).isFalse();
     assertThat(contents(store)).extracting(Batch::getFirstSequence).containsExactly(1L);
+  }
+
+  @Test
+  void aPackedIndexThatDecaysIsRebuiltAndAPackedLogIsFetchedAgain() throws IOException {
+    sealedPair().packNext();
+
+    disk.flip(INDEX + "z", 60);
+    BatchStore store = store(disk);
+    store.upkeep(0);
+    store.packNext();
+    assertThat(contents(store(disk))).hasSize(2);
+    assertThat(disk.list()).doesNotContain(LOG, INDEX);
+
+    disk.flip(LOG + "z", 60);
+    BatchStore decayed = store(disk);
+    assertThatThrownBy(decayed::scrubNext).isInstanceOf(DamageException.class);
+    decayed.upkeep(0);
+    assertThat(decayed.holdings().contains(IdSet.run(7, 0, 1))).isFalse();
   }
 
   @Test
@@ -235,14 +267,16 @@ class BatchStoreTest {
     assertThatThrownBy(() -> store(disk)).hasMessageContaining("format 2");
   }
 
-  @Test
-  void filesOfFormatOneStillOpen(@TempDir Path dir) throws IOException {
-    for (String name : List.of(LOG, INDEX, "000000000001.sum")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "z"})
+  void filesOfFormatOneStillOpen(String packed, @TempDir Path dir) throws IOException {
+    for (String name : List.of(LOG + packed, INDEX + packed, "000000000001.sum")) {
       try (InputStream sample = getClass().getResourceAsStream("/format-1/" + name)) {
         Files.copy(sample, dir.resolve(name));
       }
     }
     try (BatchStore store = store(new LocalDisk(dir))) {
+      store.packNext();
       assertThat(EventColumns.parse(contents(store).get(0).getEvents()).get(1))
           .isEqualTo(Samples.block("ads", "request-1"));
       assertThat(CheckedBatch.counts(store.scan(Term.TALLIES, 0, 9000, false).next().read()))

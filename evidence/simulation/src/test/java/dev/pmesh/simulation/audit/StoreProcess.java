@@ -198,6 +198,7 @@ final class StoreProcess extends Node implements RepairEnvironment {
     try {
       store.upkeep(nanos());
       store.scrubNext();
+      store.packNext();
     } catch (DamageException e) {
       mark(Mark.DECAY_FOUND);
     } catch (IOException e) {

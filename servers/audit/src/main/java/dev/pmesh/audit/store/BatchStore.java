@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -76,13 +78,14 @@ public final class BatchStore implements Closeable {
 
   private void recover() throws IOException {
     Set<String> files = new TreeSet<>(disk.list());
+    Set<Long> opened = new HashSet<>();
     for (String name : files) {
-      if (name.matches("\\d{12}\\.(log|idx|sum)")) {
+      if (name.matches("\\d{12}\\.(logz?|idxz?|sum)")) {
         long number = Long.parseLong(name.substring(0, 12));
         // A stray index keeps its number too, or a new log could be taken for the one it describes.
         nextNumber = number + 1;
-        if (name.endsWith(".log")) {
-          Segment segment = new Segment(disk, number);
+        if (name.contains(".log") && opened.add(number)) {
+          Segment segment = new Segment(disk, number, files);
           segments.add(segment);
           segment.recover(files);
         }
@@ -133,7 +136,7 @@ public final class BatchStore implements Closeable {
     }
     Segment segment = active;
     if (segment == null) {
-      segment = new Segment(disk, nextNumber++);
+      segment = new Segment(disk, nextNumber++, Set.of());
       active = segment;
       segments.add(segment);
     }
@@ -241,6 +244,14 @@ public final class BatchStore implements Closeable {
         segment.delete();
         return;
       }
+    }
+  }
+
+  /** Compresses one sealed segment at most, as a part of upkeep. */
+  public void packNext() throws IOException {
+    Optional<Segment> next = segments.stream().filter(Segment::needsPacking).findFirst();
+    if (next.isPresent()) {
+      next.get().pack();
     }
   }
 

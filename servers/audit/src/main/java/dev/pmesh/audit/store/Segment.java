@@ -9,27 +9,32 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A log and its index. Only the process that created a segment appends to it. */
 public final class Segment implements Closeable {
+  private static final int LOG_BLOCK_BYTES = 32 << 10;
+  private static final int INDEX_BLOCK_BYTES = 8 << 10;
+
   private final Disk disk;
   private final long number;
-  private final Disk.File logFile;
+  private final SegmentFile logFile;
   private final BatchLog log;
 
   private volatile Index index = new MemoryIndex();
   private volatile boolean damaged;
   private volatile boolean summarized;
   private boolean hasSummaryFile;
-  private Disk.@Nullable File indexFile;
+  private @Nullable SegmentFile indexFile;
+  private boolean packingTried;
 
-  Segment(Disk disk, long number) throws IOException {
+  Segment(Disk disk, long number, Set<String> files) throws IOException {
     this.disk = disk;
     this.number = number;
-    logFile = disk.open(name(".log"));
+    logFile = new SegmentFile(disk, name(".log"), files);
     log = new BatchLog(logFile);
   }
 
@@ -37,7 +42,8 @@ public final class Segment implements Closeable {
   void recover(Set<String> files) throws IOException {
     hasSummaryFile = files.contains(name(".sum"));
     summarized = hasSummaryFile;
-    if (files.contains(name(".idx"))) {
+    if (SegmentFile.exists(name(".idx"), files)) {
+      indexFile = new SegmentFile(disk, name(".idx"), files);
       IndexFile sealed = IndexFile.open(indexFile(), logFile.size(), this::damage);
       if (sealed != null) {
         index = sealed;
@@ -87,7 +93,23 @@ public final class Segment implements Closeable {
         throw new IOException(name(".idx") + " does not read back");
       }
       index = sealed;
+      packingTried = false;
     }
+  }
+
+  /** Whether it is sealed, and {@link #pack} has yet to be tried. */
+  boolean needsPacking() {
+    return !packingTried
+        && !damaged
+        && index instanceof IndexFile
+        && !(logFile.isPacked() && Objects.requireNonNull(indexFile).isPacked());
+  }
+
+  /** One that fails stays as it is until the next start, so that it does not hold up the others. */
+  void pack() throws IOException {
+    packingTried = true;
+    logFile.pack(LOG_BLOCK_BYTES);
+    indexFile().pack(INDEX_BLOCK_BYTES);
   }
 
   /** Reads every batch, so that decay is noticed while the other copies are still good. */
@@ -168,15 +190,15 @@ public final class Segment implements Closeable {
   }
 
   long bytes() throws IOException {
-    return logFile.size();
+    return logFile.bytesOnDisk();
   }
 
   void delete() throws IOException {
     close();
     summarized = false;
     disk.delete(name(".sum"));
-    disk.delete(name(".idx"));
-    disk.delete(name(".log"));
+    SegmentFile.delete(disk, name(".idx"));
+    SegmentFile.delete(disk, name(".log"));
   }
 
   @Override
@@ -188,9 +210,9 @@ public final class Segment implements Closeable {
     }
   }
 
-  private Disk.File indexFile() throws IOException {
+  private SegmentFile indexFile() throws IOException {
     if (indexFile == null) {
-      indexFile = disk.open(name(".idx"));
+      indexFile = new SegmentFile(disk, name(".idx"), Set.of());
     }
     return indexFile;
   }
