@@ -7,9 +7,12 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.LoadBalancer.PickResult;
 import io.grpc.LoadBalancer.Subchannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -38,8 +41,29 @@ final class Instance {
   /** Or an instance that is to have nearly all calls would never count as behind its spares. */
   private static final double MOST_RATIO = 16;
 
-  private final PickResult forUnary;
+  /** An instance that takes this many times as long as the fastest begins to pass turns on. */
+  private static final double SLOW = Math.log(1.4);
+
+  /** At twice as long it takes a quarter of its turns. */
+  private static final double STEEPNESS = 4;
+
+  /** So often a spare gets a call, which shows whether it would be faster. */
+  private static final long TRIED_EVERY_NANOS = SECONDS.toNanos(5);
+
+  private static final int MOST_METHODS = 1024;
+
+  /** What all instances of a channel tell together. */
+  record Service(Pace pace, Throttle throttle) {
+    Service() {
+      this(new Pace(), new Throttle());
+    }
+  }
+
+  private final Subchannel subchannel;
+  private final Service service;
+  private final Map<String, PickResult> forUnary = new ConcurrentHashMap<>();
   private final PickResult forStream;
+  private final Pace pace = new Pace();
   private final double share;
   private final LongSupplier clock;
   private final long readyNanos;
@@ -66,14 +90,30 @@ final class Instance {
 
   /** It is open once it is sent. gRPC reports no end of one that only waited for credentials. */
   private final class UnaryCall extends Answers {
+    private final String method;
+    private long sentNanos;
     private boolean counted;
     private boolean closed;
+
+    UnaryCall(String method) {
+      this.method = method;
+    }
+
+    @Override
+    public void inboundTrailers(Metadata trailers) {
+      // Removed, or a handler that passes the error on would say that it is full itself.
+      if (trailers.removeAll(Admission.FULL) != null) {
+        refusedNanos = clock.getAsLong();
+        service.throttle.noteRefusal(method, refusedNanos);
+      }
+    }
 
     @Override
     public synchronized void outboundHeaders() {
       counted = !closed;
+      sentNanos = clock.getAsLong();
       if (counted && open.getAndIncrement() == 0) {
-        heardNanos = clock.getAsLong();
+        heardNanos = sentNanos;
       }
     }
 
@@ -82,18 +122,32 @@ final class Instance {
       closed = true;
       if (counted) {
         open.decrementAndGet();
+        time(sentNanos, status.isOk());
       }
       super.streamClosed(status);
     }
   }
 
-  Instance(Subchannel subchannel, double share, LongSupplier clock) {
-    this.forUnary = traced(subchannel, UnaryCall::new);
+  Instance(Subchannel subchannel, Service service, double share, LongSupplier clock) {
+    this.subchannel = subchannel;
+    this.service = service;
     this.forStream = traced(subchannel, Answers::new);
     this.share = Math.max(LEAST_SHARE, share);
     this.clock = clock;
     this.readyNanos = clock.getAsLong();
+    this.heardNanos = readyNanos;
     this.refusedNanos = readyNanos - SHUNNED_NANOS;
+  }
+
+  private void time(long sentNanos, boolean succeeded) {
+    long now = clock.getAsLong();
+    double level = Pace.levelOf(now - sentNanos);
+    if (succeeded) {
+      service.pace.note(level, level, sentNanos, now);
+    }
+    double usual = service.pace.level();
+    // An instance that fails at once must not draw the others' calls.
+    pace.note(succeeded ? level : Math.max(level, usual), usual, sentNanos, now);
   }
 
   private static PickResult traced(Subchannel subchannel, Supplier<ClientStreamTracer> tracers) {
@@ -108,8 +162,35 @@ final class Instance {
         });
   }
 
-  PickResult pick(MethodType type) {
-    return type == MethodType.UNARY ? forUnary : forStream;
+  PickResult pick(MethodDescriptor<?, ?> method) {
+    if (method.getType() != MethodType.UNARY) {
+      return forStream;
+    }
+    String name = method.getFullMethodName();
+    PickResult known = forUnary.get(name);
+    if (known == null) {
+      known = traced(subchannel, () -> new UnaryCall(name));
+      if (forUnary.size() < MOST_METHODS) {
+        forUnary.put(name, known);
+      }
+    }
+    return known;
+  }
+
+  boolean isUntried(long now) {
+    return open.get() == 0 && now - Math.max(heardNanos, refusedNanos) > TRIED_EVERY_NANOS;
+  }
+
+  /** Its {@link Pace}, or infinity if it is unknown or could not take another's calls. */
+  double offer(long now) {
+    double level = pace.level();
+    return Double.isNaN(level) || isSilent(now) || now - refusedNanos < SHUNNED_NANOS
+        ? Double.POSITIVE_INFINITY
+        : level;
+  }
+
+  private boolean isSilent(long now) {
+    return open.get() >= SILENT_CALLS && now - heardNanos > SILENT_NANOS;
   }
 
   double share() {
@@ -140,16 +221,21 @@ final class Instance {
   }
 
   /** The chance that it takes its turn. Youth counts only beside an older instance. */
-  double willingness(long now, long oldestNanos) {
-    if (open.get() >= SILENT_CALLS && now - heardNanos > SILENT_NANOS) {
+  double willingness(long now, long oldestNanos, double bestOffer) {
+    if (isSilent(now)) {
       return 0;
     }
     if (now - refusedNanos < SHUNNED_NANOS) {
       return LEAST_WILLINGNESS;
     }
-    return readyNanos - oldestNanos < TOGETHER_NANOS
-        ? 1
-        : warmth(now - readyNanos) / warmth(now - oldestNanos);
+    double grown =
+        readyNanos - oldestNanos < TOGETHER_NANOS
+            ? 1
+            : warmth(now - readyNanos) / warmth(now - oldestNanos);
+    double excess = pace.level() - bestOffer - SLOW;
+    return excess > 0
+        ? Math.min(grown, Math.max(2 * LEAST_WILLINGNESS, Math.exp(-STEEPNESS * excess)))
+        : grown;
   }
 
   private static double warmth(long ageNanos) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a server with mutual TLS whose services are all guarded. The guard sits between the wire
- * and every interceptor, whatever the order of the calls on this builder.
+ * and every interceptor but {@link Admission}, whatever the order of the calls on this builder.
  */
 public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerBuilder> {
   private static final Attributes.Key<Peer> CALLER = Attributes.Key.create("pmesh-caller");
@@ -78,7 +78,12 @@ public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerB
 
   @Override
   public MeshServerBuilder intercept(ServerInterceptor interceptor) {
-    interceptors.add(interceptor);
+    if (interceptor instanceof Admission) {
+      // It reads nothing of a call, so it can refuse one before that costs a zone and a check.
+      netty.intercept(interceptor);
+    } else {
+      interceptors.add(interceptor);
+    }
     return this;
   }
 

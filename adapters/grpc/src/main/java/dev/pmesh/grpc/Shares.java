@@ -4,9 +4,11 @@ import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -48,13 +50,19 @@ public final class Shares {
     Preconditions.checkElementIndex(caller, callerHosts.size(), "the caller's place");
     Shares shares = new Shares(callerHosts.size(), caller, addresses);
     Map<String, List<Integer>> instancesByHost =
-        byHost(addresses.stream().map(at -> HostAndPort.fromString(at).getHost()).toList());
+        byHost(addresses.stream().map(Shares::hostOf).toList());
     byHost(callerHosts)
         .forEach((host, near) -> shares.deal(near, instancesByHost.getOrDefault(host, List.of())));
     shares.deal(all(callerHosts), all(addresses));
     int wanted = Math.min(addresses.size(), shares.byAddress.size() + SPARES);
-    for (int i = 0; i < addresses.size() && shares.byAddress.size() < wanted; i++) {
-      shares.byAddress.putIfAbsent(addresses.get((caller * SPARES + i) % addresses.size()), 0.0);
+    // A machine is slow as a whole, so spares are on others if they can be.
+    Set<String> hosts = new HashSet<>();
+    shares.byAddress.keySet().forEach(address -> hosts.add(hostOf(address)));
+    for (int i = 0; i < 2 * addresses.size() && shares.byAddress.size() < wanted; i++) {
+      String spare = addresses.get((caller * SPARES + i) % addresses.size());
+      if (hosts.add(hostOf(spare)) || i >= addresses.size()) {
+        shares.byAddress.putIfAbsent(spare, 0.0);
+      }
     }
     return shares;
   }
@@ -92,6 +100,10 @@ public final class Shares {
         i++;
       }
     }
+  }
+
+  private static String hostOf(String address) {
+    return HostAndPort.fromString(address).getHost();
   }
 
   private static Map<String, List<Integer>> byHost(List<String> hosts) {

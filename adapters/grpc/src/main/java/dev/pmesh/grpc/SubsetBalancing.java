@@ -64,6 +64,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
     private final LoadBalancer roundRobin;
 
     private final Map<Subchannel, Instance> ready = new LinkedHashMap<>();
+    private final Instance.Service service = new Instance.Service();
     private int width = Fleet.MAX_CONNECTIONS;
 
     /** The instances in use come first, then the spares. */
@@ -118,7 +119,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
       ready.remove(connection);
       if (state == ConnectivityState.READY) {
         double share = Objects.requireNonNullElse(share(instance.get(0)), 1.0);
-        ready.put(connection, new Instance(connection, share, System::nanoTime));
+        ready.put(connection, new Instance(connection, service, share, System::nanoTime));
         instance.forEach(failing::remove);
       } else if (state == ConnectivityState.TRANSIENT_FAILURE && order.size() > width) {
         failing.addAll(instance);
@@ -167,6 +168,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
             state == ConnectivityState.READY && !ready.isEmpty()
                 ? new Turns(
                     List.copyOf(ready.values()),
+                    service.throttle(),
                     System::nanoTime,
                     () -> ThreadLocalRandom.current().nextDouble())
                 : picker);

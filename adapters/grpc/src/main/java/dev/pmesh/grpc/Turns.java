@@ -3,6 +3,7 @@ package dev.pmesh.grpc;
 import io.grpc.LoadBalancer.PickResult;
 import io.grpc.LoadBalancer.PickSubchannelArgs;
 import io.grpc.LoadBalancer.SubchannelPicker;
+import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,9 @@ final class Turns extends SubchannelPicker {
   /** Steps of the golden ratio spread evenly over any shares, where random draws would bunch. */
   private static final long GOLDEN_STEP = 0x9E3779B97F4A7C15L;
 
+  private static final PickResult UNSENT = PickResult.withDrop(Admission.REFUSAL);
+
+  private final Throttle throttle;
   private final List<Instance> ready;
   private final LongSupplier clock;
   private final long oldestNanos;
@@ -27,7 +31,8 @@ final class Turns extends SubchannelPicker {
   /**
    * @param ready one or more, the first to connect first
    */
-  Turns(List<Instance> ready, LongSupplier clock, DoubleSupplier random) {
+  Turns(List<Instance> ready, Throttle throttle, LongSupplier clock, DoubleSupplier random) {
+    this.throttle = throttle;
     this.ready = List.copyOf(ready);
     this.clock = clock;
     this.random = random;
@@ -38,7 +43,10 @@ final class Turns extends SubchannelPicker {
 
   @Override
   public PickResult pickSubchannel(PickSubchannelArgs args) {
-    return next().pick(args.getMethodDescriptor().getType());
+    MethodDescriptor<?, ?> method = args.getMethodDescriptor();
+    return throttle.lets(method.getFullMethodName(), clock.getAsLong(), random.getAsDouble())
+        ? next().pick(method)
+        : UNSENT;
   }
 
   Instance next() {
@@ -51,11 +59,18 @@ final class Turns extends SubchannelPicker {
         even
             ? ready.get(Math.floorMod(turn, ready.size()))
             : at(ready, ((turn * GOLDEN_STEP) >>> 11) * 0x1p-53);
+    double bestOffer = Double.POSITIVE_INFINITY;
+    for (Instance instance : ready) {
+      bestOffer = Math.min(bestOffer, instance.offer(now));
+      asked = !even && instance.isUntried(now) ? instance : asked;
+    }
+    // One draw for all, or the instances of a slow machine would take each other's turns.
+    double draw = random.getAsDouble();
     Instance best = asked;
     double bestWillingness = 0;
     for (List<Instance> left = ready; ; asked = at(left, random.getAsDouble())) {
-      double willingness = asked.willingness(now, oldestNanos);
-      if (!asked.isBehind(ready) && random.getAsDouble() < willingness) {
+      double willingness = asked.willingness(now, oldestNanos, bestOffer);
+      if (draw < willingness && !asked.isBehind(ready)) {
         return asked;
       }
       if (willingness > bestWillingness) {

@@ -56,6 +56,13 @@ class SharesTest extends MeshFixture {
   }
 
   @Test
+  void sparesAreOnOtherMachines() {
+    List<String> instances = List.of("a:1", "a:2", "b:1", "b:2", "c:1", "c:2", "d:1", "d:2");
+    assertThat(Shares.nearest(List.of("a", "b", "c", "d"), 0, instances).addresses())
+        .containsExactly("a:1", "a:2", "b:1", "c:1", "d:1");
+  }
+
+  @Test
   void aSpareGetsCallsOnlyOnceTheNearInstanceIsGone() throws IOException {
     List<String> addresses = new ArrayList<>(rig.serve(profiles, Rig.answering(call -> "own")));
     addresses.addAll(rig.serve(profiles, Rig.answering(call -> "spare")));

@@ -9,7 +9,6 @@ import com.google.common.collect.Multiset;
 import io.grpc.ClientStreamTracer;
 import io.grpc.LoadBalancer.Subchannel;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import io.grpc.util.ForwardingSubchannel;
 import java.util.Comparator;
@@ -28,6 +27,7 @@ class TurnsTest {
 
   private final Queue<Open> open = new PriorityQueue<>(Comparator.comparingLong(Open::until));
   private final RandomGenerator random = new SplittableRandom(1);
+  private final Instance.Service service = new Instance.Service();
   private long now;
 
   private Instance instance(double share) {
@@ -38,20 +38,20 @@ class TurnsTest {
             throw new UnsupportedOperationException();
           }
         };
-    return new Instance(unused, share, () -> now);
+    return new Instance(unused, service, share, () -> now);
   }
 
-  private static ClientStreamTracer send(Instance to, MethodType type) {
+  private static ClientStreamTracer send(Instance to) {
     var info = ClientStreamTracer.StreamInfo.newBuilder().build();
     ClientStreamTracer call =
-        to.pick(type).getStreamTracerFactory().newClientStreamTracer(info, new Metadata());
+        to.pick(Rig.UNARY).getStreamTracerFactory().newClientStreamTracer(info, new Metadata());
     call.outboundHeaders();
     return call;
   }
 
   private Multiset<Instance> call(
       List<Instance> ready, ToIntFunction<Instance> millis, Function<Instance, Status> status) {
-    Turns turns = new Turns(ready, () -> now, random::nextDouble);
+    Turns turns = new Turns(ready, service.throttle(), () -> now, random::nextDouble);
     Multiset<Instance> taken = HashMultiset.create();
     for (int i = 0; i < 1000; i++) {
       now += MILLISECONDS.toNanos(1);
@@ -62,7 +62,7 @@ class TurnsTest {
       Instance next = turns.next();
       taken.add(next);
       long until = now + MILLISECONDS.toNanos(millis.applyAsInt(next));
-      open.add(new Open(until, send(next, MethodType.UNARY), status.apply(next)));
+      open.add(new Open(until, send(next), status.apply(next)));
     }
     return taken;
   }
@@ -95,6 +95,37 @@ class TurnsTest {
     List<Instance> ready = List.of(slow, instance(1), instance(1));
     assertThat(call(ready, at -> at.equals(slow) ? 100 : 5, any -> Status.OK).count(slow))
         .isBetween(20, 120);
+  }
+
+  @Test
+  void callsLeaveAMachineWhoseInstancesAreAllSlowAndComeBack() {
+    Instance spare = instance(0);
+    List<Instance> ready = List.of(instance(0.5), instance(0.5), spare);
+    for (int second = 0; second < 6; second++) {
+      assertThat(call(ready, any -> 20, any -> Status.OK).count(spare)).isLessThan(2);
+    }
+    assertThat(call(ready, at -> at.equals(spare) ? 20 : 60, any -> Status.OK).count(spare))
+        .isGreaterThan(600);
+    call(ready, any -> 20, any -> Status.OK);
+    call(ready, any -> 20, any -> Status.OK);
+    assertThat(call(ready, any -> 20, any -> Status.OK).count(spare)).isLessThan(2);
+  }
+
+  @Test
+  void neitherUnevenCallsNorASlowStoreMoveManyToASpareThatFailsAtOnce() {
+    Instance failing = instance(0);
+    Instance spare = instance(0);
+    List<Instance> ready = List.of(instance(0.5), instance(0.5), spare, failing);
+    Multiset<Instance> taken = HashMultiset.create();
+    for (int second = 0; second < 30; second++) {
+      int store = second < 15 ? 0 : 100;
+      taken.addAll(
+          call(
+              ready,
+              at -> at.equals(failing) ? 1 : store + (10 << random.nextInt(4)),
+              at -> at.equals(failing) ? Status.INTERNAL : Status.OK));
+    }
+    assertThat(taken.count(spare) + taken.count(failing)).isLessThan(taken.size() / 50);
   }
 
   @Test

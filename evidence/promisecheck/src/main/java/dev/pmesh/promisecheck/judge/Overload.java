@@ -1,14 +1,16 @@
 package dev.pmesh.promisecheck.judge;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
 import dev.pmesh.promisecheck.history.Event.Kind;
+import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.promisecheck.judge.Verdict.Promise;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** Judges a run whose only faults are surges: early refusals, no lost lease, and recovery. */
@@ -18,11 +20,13 @@ final class Overload {
   // The manual gives an audit record 5 s.
   private static final long PATIENCE = 6 * Event.SECOND;
 
+  private static final long RECOVERY = 2 * Event.SECOND;
+
   private final Event run;
   private final Verdict verdict;
   private final RangeSet<Long> surges = TreeRangeSet.create();
   private final List<Event> storm = new ArrayList<>();
-  private final BitSet secondsWithCalls = new BitSet();
+  private final Multiset<Integer> callsBySecond = HashMultiset.create();
 
   Overload(Evidence evidence, Event run, Verdict verdict) {
     this.run = run;
@@ -34,13 +38,15 @@ final class Overload {
     if (event.hop() == Hop.STORM) {
       storm.add(event);
     } else if (Outages.isPlainCall(event)) {
-      secondsWithCalls.set(second(event.to()));
+      callsBySecond.add(second(event.to()));
     }
     // Before the first surge, services may still be starting.
     if (Outages.isLoss(event) && surges.intersects(Range.atMost(event.to()))) {
       require(!event.note().equals("NO_LEASE"), "a lease was lost: " + event);
+      boolean needsNoAudit = event.hop() == Hop.CALL && event.subject().equals(Rules.MATCH);
       require(
-          surges.intersects(Range.closed(event.from() - PATIENCE, event.to())),
+          surges.intersects(
+              Range.closed(event.from() - (needsNoAudit ? RECOVERY : PATIENCE), event.to())),
           "not recovered: " + event);
     }
   }
@@ -68,9 +74,18 @@ final class Overload {
         Promise.RUN_IS_SOUND,
         () -> "under three times the capacity: " + figure);
     require(audited > 0 && late * 10 <= refused && slowest <= PATIENCE, figure);
-    require(
-        secondsWithCalls.nextClearBit(from) > to,
-        "no allowed call in second " + secondsWithCalls.nextClearBit(from));
+    long before = 0;
+    long during = 0;
+    for (int second = from; second <= to; second++) {
+      require(callsBySecond.contains(second), "no allowed call in second " + second);
+      before += callsBySecond.count(2 * from - 1 - second);
+      during += callsBySecond.count(second);
+    }
+    String calls =
+        "surge at %d s: %d allowed calls completed, and %d in as long before it"
+            .formatted(from, during, before);
+    verdict.figure(calls);
+    require(during * 10 >= before * 8, calls);
   }
 
   private static long took(Event send) {

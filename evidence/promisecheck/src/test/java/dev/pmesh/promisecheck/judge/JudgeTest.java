@@ -236,6 +236,16 @@ class JudgeTest {
   }
 
   @Test
+  void allowedCallsSucceedTwoSecondsAfterASurge() throws IOException {
+    Event early = refusal("OVERLOAD", 10);
+    long later = 3 * Event.SECOND;
+    assertThat(
+            brokenInASurge(
+                early, early, new Event(Kind.FAILED, Hop.CALL, MATCH, 9, 0, 0, later, later, "")))
+        .containsExactly(Promise.OVERLOAD_IS_SHED);
+  }
+
+  @Test
   void twiceTheCapacityProvesNothing() throws IOException {
     assertThat(brokenInASurge(refusal("OVERLOAD", 10))).containsExactly(Promise.RUN_IS_SOUND);
   }

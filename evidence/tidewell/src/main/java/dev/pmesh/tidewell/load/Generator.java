@@ -22,6 +22,7 @@ import dev.pmesh.tidewell.wire.Rpc;
 import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Workload;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +58,7 @@ final class Generator {
 
   private final EventLoop loop;
   private final Map<String, Lines> entries = new HashMap<>();
+  private final List<MethodDescriptor<byte[], byte[]>> methods;
   private final AtomicInteger open = new AtomicInteger();
 
   Generator(Workload workload, Plan plan, Credentials credentials) {
@@ -64,6 +66,7 @@ final class Generator {
     this.plan = plan;
     this.clock = plan.clock();
     this.meter = new Meter(workload, true);
+    this.methods = workload.flows().stream().map(Rpc::entry).toList();
     this.number = plan.generatorHosts().indexOf(plan.host());
     this.loop =
         new EventLoop(
@@ -142,7 +145,10 @@ final class Generator {
         new Message(
             Provenance.NONE, cause, flow.root().id(), cause.seed(), 0, second, now, deadline);
     var unused =
-        Rpc.call(Objects.requireNonNull(entries.get(flow.service())).pick(cause.seed()), request)
+        Rpc.call(
+                Objects.requireNonNull(entries.get(flow.service())).pick(cause.seed()),
+                methods.get(flow.id()),
+                request)
             .whenComplete(
                 (reply, error) -> {
                   answered(flow, request, due, reply == null ? replyFor(flow, error) : reply);

@@ -15,17 +15,12 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Serves members' requests, queries, and calls from other services. */
 final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
-  private static final Status OVERLOADED =
-      Status.RESOURCE_EXHAUSTED.withDescription("too many requests");
-
   /** For an instance whose own computing is more than its event loop has time for. */
   private static final int WORKERS = 8;
 
@@ -33,16 +28,12 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
   private final Interpreter interpreter;
   private final Queries queries;
   private final Executor computing;
-  private final Map<Integer, Admission> admissions = new HashMap<>();
 
   Handler(Setting setting, Interpreter interpreter) {
     this.setting = setting;
     this.interpreter = interpreter;
     this.queries = new Queries(setting);
     this.computing = setting.loop().orWhenBusy(Workers.start("worker", WORKERS));
-    for (Flow.Request kind : setting.workload().flows(Flow.Request.class)) {
-      admissions.put(kind.root().id(), new Admission(kind.deadlineMillis() * 1000L));
-    }
   }
 
   @Override
@@ -62,11 +53,6 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
             call.second(),
             call.deadline(),
             Provenance.NONE);
-    Admission admission = admissions.get(step.id());
-    if (admission != null && !Door.admit(admission, call.sentAt())) {
-      caller.onError(OVERLOADED.asRuntimeException());
-      return;
-    }
     // With a handler for it, answering a caller that has given up is also no error.
     ((ServerCallStreamObserver<byte[]>) caller).setOnCancelHandler(() -> {});
     var unused =
@@ -118,6 +104,10 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
   }
 
   private CompletableFuture<Outcome> perform(Step step, Message call, Work work) {
+    // gRPC does not count the time that a call has waited in a socket.
+    if (setting.now() >= work.deadline) {
+      return completedFuture(Outcome.FAILED);
+    }
     BusyWork.spend(setting.service().cpuMicros());
     CompletableFuture<Outcome> done = interpreter.runBelow(step, work, call.seed());
     return Draws.fails(step, call.seed(), call.attempt())

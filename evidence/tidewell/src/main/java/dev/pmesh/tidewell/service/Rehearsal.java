@@ -56,7 +56,7 @@ final class Rehearsal {
         setting
             .platform()
             .server(new InetSocketAddress(host, 0), setting.loop())
-            .addService(Rpc.service((call, caller) -> Rpc.answer(caller, reply, 0)))
+            .addService(Rpc.service(List.of(), (call, caller) -> Rpc.answer(caller, reply, 0)))
             .build()
             .start();
     List<String> address = List.of(host + ":" + server.getPort());

@@ -3,6 +3,7 @@ package dev.pmesh.tidewell.service;
 import dev.pmesh.checker.HistoryWriter;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.grpc.Admission;
 import dev.pmesh.grpc.EventLoop;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.meter.Meter;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 /** One instance of a Tidewell service. Arguments: the run's folder, its number, its credentials. */
 public final class ServiceMain {
   private static final double SAVE_EVERY_SECONDS = 2;
+  private static final int MOST_OPEN = 1024;
 
   private final RunFolder folder;
   private final Plan.Instance instance;
@@ -87,12 +89,13 @@ public final class ServiceMain {
     if (Files.exists(folder.startFile())) {
       Rehearsal.run(setting, rows, instance.hostName());
     }
+    var entries = workload.flows(Flow.Request.class).stream().map(Rpc::entry).toList();
     this.server =
         setting
             .platform()
             .server(new InetSocketAddress(instance.hostName(), instance.port()), setting.loop())
-            .addStreamTracerFactory(Door.factory(setting::now))
-            .addService(Rpc.service(new Handler(setting, interpreter)))
+            .intercept(new Admission(entries, MOST_OPEN))
+            .addService(Rpc.service(entries, new Handler(setting, interpreter)))
             .build()
             .start();
     for (Flow.Consumer consumer : workload.flows(Flow.Consumer.class)) {

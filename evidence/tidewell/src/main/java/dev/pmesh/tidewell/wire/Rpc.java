@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.wire;
 
+import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Workload.Size;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -18,19 +19,16 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** The one gRPC method that every service has. Work that fails answers with a gRPC error. */
+/** The gRPC methods of the services. Work that fails answers with a gRPC error. */
 public final class Rpc {
   private static final String SERVICE = "tidewell.Service";
   private static final Metadata.Key<byte[]> REPLY =
       Metadata.Key.of("tidewell-reply-bin", Metadata.BINARY_BYTE_MARSHALLER);
-  private static final MethodDescriptor<byte[], byte[]> METHOD =
-      MethodDescriptor.newBuilder(new ByteArrays(), new ByteArrays())
-          .setType(MethodDescriptor.MethodType.UNARY)
-          .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, "Call"))
-          .build();
+  private static final MethodDescriptor<byte[], byte[]> METHOD = method("Call");
 
   private static final int ENVELOPE_BYTES = 1 << 17;
 
@@ -41,10 +39,25 @@ public final class Rpc {
     return channel.maxInboundMessageSize(Size.CAP * Size.MAX_REPLY_BYTES + ENVELOPE_BYTES).build();
   }
 
-  public static ServerServiceDefinition service(ServerCalls.UnaryMethod<byte[], byte[]> handler) {
-    return ServerServiceDefinition.builder(SERVICE)
-        .addMethod(METHOD, ServerCalls.asyncUnaryCall(handler))
+  /** The method at which a kind of request enters. */
+  public static MethodDescriptor<byte[], byte[]> entry(Flow flow) {
+    return flow instanceof Flow.Request ? method("Request" + flow.id()) : METHOD;
+  }
+
+  private static MethodDescriptor<byte[], byte[]> method(String name) {
+    return MethodDescriptor.newBuilder(new ByteArrays(), new ByteArrays())
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
         .build();
+  }
+
+  public static ServerServiceDefinition service(
+      List<MethodDescriptor<byte[], byte[]>> entries,
+      ServerCalls.UnaryMethod<byte[], byte[]> handler) {
+    var calls = ServerCalls.asyncUnaryCall(handler);
+    var service = ServerServiceDefinition.builder(SERVICE).addMethod(METHOD, calls);
+    entries.forEach(entry -> service.addMethod(entry, calls));
+    return service.build();
   }
 
   public static void answer(StreamObserver<byte[]> caller, Reply reply, int size) {
@@ -60,12 +73,17 @@ public final class Rpc {
 
   /** Fails only if the callee's own answer did not arrive. */
   public static CompletableFuture<Reply> call(Channel channel, Message message) {
+    return call(channel, METHOD, message);
+  }
+
+  public static CompletableFuture<Reply> call(
+      Channel channel, MethodDescriptor<byte[], byte[]> method, Message message) {
     CallOptions options =
         CallOptions.DEFAULT.withDeadlineAfter(
             message.deadline() - message.sentAt(), TimeUnit.MICROSECONDS);
     Answer answer = new Answer();
     ClientCalls.asyncUnaryCall(
-        channel.newCall(METHOD, options), message.encode(Message.CALL_BYTES), answer);
+        channel.newCall(method, options), message.encode(Message.CALL_BYTES), answer);
     return answer.reply;
   }
 

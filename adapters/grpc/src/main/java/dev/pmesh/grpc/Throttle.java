@@ -1,0 +1,46 @@
+package dev.pmesh.grpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Keeps a channel from sending much that {@link Admission} would refuse, since ten refusals cost a
+ * server more than one answer. Of the methods that were lately refused, it sends twice as many
+ * calls as get in. Times are nanoseconds.
+ */
+final class Throttle {
+  private static final long LATELY = MILLISECONDS.toNanos(1000);
+  private static final double MEMORY = MILLISECONDS.toNanos(150);
+  private static final double ALWAYS = 8;
+
+  private final Map<String, Long> lastRefusals = new ConcurrentHashMap<>();
+  private double asked;
+  private double taken;
+  private long lastAsked;
+
+  /** The draw is from 0 to 1. */
+  boolean lets(String method, long now, double draw) {
+    Long refused = lastRefusals.get(method);
+    if (refused != null && now - refused > LATELY) {
+      lastRefusals.remove(method, refused);
+    }
+    return refused == null || count(now, draw);
+  }
+
+  private synchronized boolean count(long now, double draw) {
+    double kept = Math.exp(-Math.abs(now - lastAsked) / MEMORY);
+    lastAsked = now;
+    asked = asked * kept + 1;
+    taken *= kept;
+    boolean sent = draw * asked < 2 * taken + ALWAYS;
+    taken += sent ? 1 : 0;
+    return sent;
+  }
+
+  synchronized void noteRefusal(String method, long now) {
+    lastRefusals.put(method, now);
+    taken = Math.max(0, taken - 1);
+  }
+}
