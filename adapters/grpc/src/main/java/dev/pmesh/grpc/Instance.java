@@ -53,11 +53,7 @@ final class Instance {
   private static final int MOST_METHODS = 1024;
 
   /** What all instances of a channel tell together. */
-  record Service(Pace pace, Throttle throttle) {
-    Service() {
-      this(new Pace(), new Throttle());
-    }
-  }
+  record Service(Pace pace, Throttle throttle) {}
 
   private final Subchannel subchannel;
   private final Service service;

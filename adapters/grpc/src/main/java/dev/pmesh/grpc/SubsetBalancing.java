@@ -64,7 +64,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
     private final LoadBalancer roundRobin;
 
     private final Map<Subchannel, Instance> ready = new LinkedHashMap<>();
-    private final Instance.Service service = new Instance.Service();
+    private final Instance.Service service;
     private int width = Fleet.MAX_CONNECTIONS;
 
     /** The instances in use come first, then the spares. */
@@ -76,6 +76,10 @@ public final class SubsetBalancing extends LoadBalancerProvider {
 
     Balancer(Helper helper) {
       this.helper = helper;
+      this.service =
+          new Instance.Service(
+              new Pace(),
+              Objects.requireNonNull(helper.getNameResolverArgs().getArg(Throttle.OF_CHANNEL)));
       this.roundRobin =
           Objects.requireNonNull(
                   LoadBalancerRegistry.getDefaultRegistry().getProvider("round_robin"))
@@ -168,7 +172,6 @@ public final class SubsetBalancing extends LoadBalancerProvider {
             state == ConnectivityState.READY && !ready.isEmpty()
                 ? new Turns(
                     List.copyOf(ready.values()),
-                    service.throttle(),
                     System::nanoTime,
                     () -> ThreadLocalRandom.current().nextDouble())
                 : picker);

@@ -2,15 +2,28 @@ package dev.pmesh.grpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.NameResolver;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a channel from sending much that {@link Admission} would refuse, since ten refusals cost a
  * server more than one answer. Of the methods that were lately refused, it sends twice as many
  * calls as get in. Times are nanoseconds.
  */
-final class Throttle {
+final class Throttle implements ClientInterceptor {
+  /** How the channel's balancer finds it. */
+  static final NameResolver.Args.Key<Throttle> OF_CHANNEL =
+      NameResolver.Args.Key.create("pmesh-throttle");
+
   private static final long LATELY = MILLISECONDS.toNanos(1000);
   private static final double MEMORY = MILLISECONDS.toNanos(150);
   private static final double ALWAYS = 8;
@@ -19,6 +32,37 @@ final class Throttle {
   private double asked;
   private double taken;
   private long lastAsked;
+
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    return lastRefusals.isEmpty()
+            || lets(
+                method.getFullMethodName(),
+                System.nanoTime(),
+                ThreadLocalRandom.current().nextDouble())
+        ? next.newCall(method, options)
+        : new Unsent<>();
+  }
+
+  private static final class Unsent<Q, R> extends ClientCall<Q, R> {
+    @Override
+    public void start(Listener<R> listener, Metadata headers) {
+      listener.onClose(Admission.REFUSAL, new Metadata());
+    }
+
+    @Override
+    public void request(int count) {}
+
+    @Override
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {}
+
+    @Override
+    public void halfClose() {}
+
+    @Override
+    public void sendMessage(Q message) {}
+  }
 
   /** The draw is from 0 to 1. */
   boolean lets(String method, long now, double draw) {

@@ -3,7 +3,6 @@ package dev.pmesh.grpc;
 import io.grpc.LoadBalancer.PickResult;
 import io.grpc.LoadBalancer.PickSubchannelArgs;
 import io.grpc.LoadBalancer.SubchannelPicker;
-import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,9 +17,6 @@ final class Turns extends SubchannelPicker {
   /** Steps of the golden ratio spread evenly over any shares, where random draws would bunch. */
   private static final long GOLDEN_STEP = 0x9E3779B97F4A7C15L;
 
-  private static final PickResult UNSENT = PickResult.withDrop(Admission.REFUSAL);
-
-  private final Throttle throttle;
   private final List<Instance> ready;
   private final LongSupplier clock;
   private final long oldestNanos;
@@ -31,8 +27,7 @@ final class Turns extends SubchannelPicker {
   /**
    * @param ready one or more, the first to connect first
    */
-  Turns(List<Instance> ready, Throttle throttle, LongSupplier clock, DoubleSupplier random) {
-    this.throttle = throttle;
+  Turns(List<Instance> ready, LongSupplier clock, DoubleSupplier random) {
     this.ready = List.copyOf(ready);
     this.clock = clock;
     this.random = random;
@@ -43,10 +38,7 @@ final class Turns extends SubchannelPicker {
 
   @Override
   public PickResult pickSubchannel(PickSubchannelArgs args) {
-    MethodDescriptor<?, ?> method = args.getMethodDescriptor();
-    return throttle.lets(method.getFullMethodName(), clock.getAsLong(), random.getAsDouble())
-        ? next().pick(method)
-        : UNSENT;
+    return next().pick(args.getMethodDescriptor());
   }
 
   Instance next() {

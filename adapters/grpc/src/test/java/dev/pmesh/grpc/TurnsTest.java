@@ -27,7 +27,7 @@ class TurnsTest {
 
   private final Queue<Open> open = new PriorityQueue<>(Comparator.comparingLong(Open::until));
   private final RandomGenerator random = new SplittableRandom(1);
-  private final Instance.Service service = new Instance.Service();
+  private final Instance.Service service = new Instance.Service(new Pace(), new Throttle());
   private long now;
 
   private Instance instance(double share) {
@@ -51,7 +51,7 @@ class TurnsTest {
 
   private Multiset<Instance> call(
       List<Instance> ready, ToIntFunction<Instance> millis, Function<Instance, Status> status) {
-    Turns turns = new Turns(ready, service.throttle(), () -> now, random::nextDouble);
+    Turns turns = new Turns(ready, () -> now, random::nextDouble);
     Multiset<Instance> taken = HashMultiset.create();
     for (int i = 0; i < 1000; i++) {
       now += MILLISECONDS.toNanos(1);

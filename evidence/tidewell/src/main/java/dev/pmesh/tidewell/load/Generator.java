@@ -132,9 +132,10 @@ final class Generator {
     long now = clock.micros();
     meter.time(second, Wait.GENERATOR_LAG, now - due);
     meter.count(second, flow instanceof Flow.Request ? Count.OFFERED : Count.QUERIES);
-    if (now >= deadline || open.get() >= MAX_OPEN) {
+    // If it sent all that has any time left, then once it was behind, nothing would have enough.
+    if (now - due >= (deadline - due) / 2 || open.get() >= MAX_OPEN) {
       if (flow instanceof Flow.Request) {
-        meter.count(second, now >= deadline ? Count.LATE : Count.REFUSED);
+        meter.count(second, open.get() < MAX_OPEN ? Count.LATE : Count.REFUSED);
       }
       meter.failure("the generator could not keep up");
       return;

@@ -58,6 +58,9 @@ public final class Meter {
 
   /** Counts a cause of failure, and says whether it is a new one. */
   public boolean failure(String cause) {
+    if (failures.computeIfPresent(cause, (same, count) -> count + 1) != null) {
+      return false;
+    }
     // Numbers and the details after the first sentence differ from one failure to the next.
     String general =
         DETAILS.matcher(cause).replaceAll(found -> found.group().startsWith(".") ? "" : "N");

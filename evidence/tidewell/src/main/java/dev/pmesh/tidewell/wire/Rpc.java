@@ -4,6 +4,7 @@ import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Workload.Size;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.ManagedChannel;
@@ -12,7 +13,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
-import io.grpc.stub.ClientCalls;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.ByteArrayInputStream;
@@ -82,34 +83,47 @@ public final class Rpc {
         CallOptions.DEFAULT.withDeadlineAfter(
             message.deadline() - message.sentAt(), TimeUnit.MICROSECONDS);
     Answer answer = new Answer();
-    ClientCalls.asyncUnaryCall(
-        channel.newCall(method, options), message.encode(Message.CALL_BYTES), answer);
+    ClientCall<byte[], byte[]> call = channel.newCall(method, options);
+    call.start(answer, new Metadata());
+    call.request(2);
+    call.sendMessage(message.encode(Message.CALL_BYTES));
+    call.halfClose();
     return answer.reply;
   }
 
-  private static final class Answer implements StreamObserver<byte[]> {
+  private static final class Answer extends ClientCall.Listener<byte[]> {
     final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private byte[] payload = {};
 
     @Override
-    public void onNext(byte[] value) {
+    public void onMessage(byte[] value) {
       payload = value;
     }
 
     @Override
-    public void onCompleted() {
-      reply.complete(Reply.decode(payload));
-    }
-
-    @Override
-    public void onError(Throwable error) {
-      Metadata trailers = Status.trailersFromThrowable(error);
-      byte[] failed = trailers == null ? null : trailers.get(REPLY);
-      if (failed == null) {
-        reply.completeExceptionally(error);
+    public void onClose(Status status, Metadata trailers) {
+      byte[] failed = trailers.get(REPLY);
+      if (status.isOk()) {
+        reply.complete(Reply.decode(payload));
+      } else if (failed == null) {
+        reply.completeExceptionally(new Failure(status, trailers));
       } else {
         reply.complete(Reply.decode(failed));
       }
+    }
+  }
+
+  /** With no stack trace, which would be most of what a refusal costs. */
+  private static final class Failure extends StatusRuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Failure(Status status, Metadata trailers) {
+      super(status, trailers);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
     }
   }
 
