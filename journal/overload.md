@@ -1,0 +1,21 @@
+# Overload
+
+## The problem
+
+At ten times its capacity the stand-in completed under a third of that capacity. Its entry services had a limit of their own, which no user could have. That limit doubled with each round of timely answers and fell by a tenth with each slow one, so it swung between 24 and 1,024.
+
+## The rule
+
+`Admission` uses Little's law: calls under way are the rate of answers times their wait. So it gives as many places as calls were answered in a quarter of a deadline.
+If the processor is the limit, that sets the wait in one step. If it is not, the places grow by themselves, as each is used several times in that span.
+
+It applies only to methods whose every answer has become slow, and those share their places. With places for each method, the quickest kind of request would take the whole processor, and the count of completed requests would flatter.
+
+A refusal over the network costs both ends about a tenth of a request, so at ten times the capacity refusals alone would take most of it. The caller's channel therefore sends only twice as many calls as get in.
+
+## What failed
+
+- **Places for calls that hang.** After an overload, a store that hangs half of a kind's calls kept that kind at the least limit. I let each such call earn its place back. In the simulation half of all calls were still refused 20 s later:
+  the hanging calls fill all places at once, and the rate is forgotten before they end. Now a kind stops being limited when the calls that do end are quick.
+- **Failing unsent calls in gRPC's balancer.** By then gRPC has made a call, a stream and a timer. The generator fell 1.7 s behind, sent each request with no time left, and 170 a second completed of a capacity of 3,600.
+  The commit "Shed overload, and route calls away from slow instances" has that. An interceptor now fails them first, and a generator gives up a request that has waited for half of its deadline.
