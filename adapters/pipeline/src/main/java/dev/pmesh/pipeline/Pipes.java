@@ -27,12 +27,17 @@ final class Pipes implements Pipe.Owner {
   record Size(int least, int most, int crowded, int full) {
     static final Size READS = new Size(2, 2, 64, 256);
     static final Size WRITES = new Size(8, 32, 2, 2);
+
+    /** For writes that can share a commit, which they do by waiting here. */
+    static final Size SHARED = new Size(2, 2, 1, 1);
   }
 
   /** With a longer queue the newest go first. Else overload would make every statement late. */
   private static final long BACKED_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int FOR_APPENDS = 2;
+  /** Commits that are shared hold several rows, and can deadlock if those are busy. */
+  private static final long UNSHARED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final int MAX_SHARING = 64;
   private static final Duration LAST_IDLES = Duration.ofMinutes(1);
   private static final Duration OTHERS_IDLE = Duration.ofSeconds(10);
@@ -50,6 +55,9 @@ final class Pipes implements Pipe.Owner {
 
   /** A server that was slow to give one more pipe, or gave none, is not asked again at once. */
   private long growsFrom = System.nanoTime();
+
+  private long lastClash = System.nanoTime() - UNSHARED_NANOS;
+  private long sharesFrom = System.nanoTime();
 
   Pipes(Primary primary, Size size, int maxWaiting) {
     this.maxWaiting = maxWaiting;
@@ -84,14 +92,16 @@ final class Pipes implements Pipe.Owner {
           best = pipe;
         }
       }
-      int most = backlog.element().commitsBy() == null ? allowance.pipes() : FOR_APPENDS;
+      boolean shares = shares(backlog.element());
+      Size fitting = shares ? Size.SHARED : size;
+      int most = shares ? fitting.most : allowance.pipes();
       if (!opening
           && pipes.size() < most
           && (best == null
-              || (best.depth() >= size.crowded && System.nanoTime() - growsFrom >= 0))) {
+              || (best.depth() >= fitting.crowded && System.nanoTime() - growsFrom >= 0))) {
         openAnother();
       }
-      if (best == null || best.depth() >= size.full || backlog.isEmpty()) {
+      if (best == null || best.depth() >= fitting.full || backlog.isEmpty()) {
         return;
       }
       allowance.noteSent();
@@ -99,18 +109,30 @@ final class Pipes implements Pipe.Owner {
     }
   }
 
-  /** Appends that have had to wait share a commit. Other writes would deadlock on busy rows. */
+  private boolean shares(Request request) {
+    return request.commitsBy() != null && System.nanoTime() - sharesFrom >= 0;
+  }
+
   private Request next() {
     boolean backedUp =
         backlog.getLast().deadline() - backlog.getFirst().deadline() > BACKED_UP_NANOS;
     Request first = backedUp ? backlog.removeLast() : backlog.removeFirst();
-    if (first.commitsBy() == null || backlog.isEmpty()) {
+    if (!shares(first) || backlog.isEmpty()) {
       return first;
     }
     List<Request> all = new ArrayList<>(List.of(first));
     backlog.removeIf(
         other -> all.size() < MAX_SHARING && first.mayShareWith(other) && all.add(other));
-    return all.size() == 1 ? first : Request.together(all, this::send);
+    return all.size() == 1 ? first : Request.together(all, this::sendAlone);
+  }
+
+  private void sendAlone(List<Request> each, SQLException failure) {
+    if ("55P03".equals(failure.getSQLState())) {
+      long now = System.nanoTime();
+      sharesFrom = now - lastClash < UNSHARED_NANOS / 5 ? now + UNSHARED_NANOS : sharesFrom;
+      lastClash = now;
+    }
+    each.forEach(this::send);
   }
 
   private void openAnother() {

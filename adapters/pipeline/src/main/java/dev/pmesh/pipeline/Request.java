@@ -3,6 +3,7 @@ package dev.pmesh.pipeline;
 import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.jdbc.internal.guard.Deadline;
+import dev.pmesh.jdbc.internal.guard.Trip;
 import io.vertx.sqlclient.RowSet;
 import io.vertx.sqlclient.Tuple;
 import java.sql.SQLException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +88,7 @@ record Request(
    * Appends that commit together. The last to run has the earliest limit, and so checks for all. An
    * error may be any one's, so each then tries again alone.
    */
-  static Request together(List<Request> appends, Consumer<Request> again) {
+  static Request together(List<Request> appends, BiConsumer<List<Request>, SQLException> again) {
     List<Request> all = new ArrayList<>(appends);
     all.sort(Comparator.comparingDouble(one -> -requireNonNull(one.commitsBy)));
     return new Request(
@@ -102,11 +104,13 @@ record Request(
             rows = rows.next();
           }
         },
-        failure ->
-            all.forEach(
-                Deadline.isOutcomeUnknown(failure)
-                    ? one -> one.onFailure.accept(failure)
-                    : one -> again.accept(one.alone())));
+        failure -> {
+          if (Deadline.isOutcomeUnknown(failure) || Trip.mayBeCrash(failure.getSQLState())) {
+            all.forEach(one -> one.onFailure.accept(failure));
+          } else {
+            again.accept(all.stream().map(Request::alone).toList(), failure);
+          }
+        });
   }
 
   boolean isLate(long now) {

@@ -31,7 +31,8 @@ final class Text {
   private static final int MAX_TYPINGS = 64;
   private static final Set<SqlCommandType> WRITES =
       Set.of(SqlCommandType.INSERT, SqlCommandType.UPDATE, SqlCommandType.DELETE);
-  private static final Pattern BEYOND_AN_APPEND = Pattern.compile("(?i)\\b(CONFLICT|SELECT)\\b");
+  private static final Pattern MAY_SKIP_ITS_ROW =
+      Pattern.compile("(?i)\\b(NOTHING|WHERE|SELECT)\\b");
 
   private final @Nullable NativeQuery query;
   private final boolean append;
@@ -52,7 +53,7 @@ final class Text {
     this.append =
         query != null
             && query.command.getType() == SqlCommandType.INSERT
-            && !BEYOND_AN_APPEND.matcher(sql).find();
+            && !MAY_SKIP_ITS_ROW.matcher(sql).find();
   }
 
   /** The texts that go to one database. */

@@ -37,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(100)
 class SqlClientTest extends OnDatabase {
@@ -129,6 +131,37 @@ class SqlClientTest extends OnDatabase {
             site.admin(
                 "SELECT count(*), count(DISTINCT xmin::text) < count(*) FROM notes WHERE id > 0"))
         .containsExactly("618|t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 300})
+  void upsertsShareCommitsAndEachCountsOnceAlsoOnBusyRows(int rows) throws Exception {
+    String count =
+        "INSERT INTO notes (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = notes.n + excluded.n";
+    warm();
+    clients.ask("app", count, 1000L, 1).get();
+    String written = " FROM notes WHERE id BETWEEN 1 AND 999";
+
+    int rounds = 0;
+    do {
+      rounds++;
+      List<CompletableFuture<Answer>> writes =
+          LongStream.range(0, 600)
+              .map(i -> 1 + i % rows)
+              .mapToObj(
+                  id ->
+                      clients.in(
+                          "app",
+                          id % 2 == 0 ? List.of() : List.of("religion"),
+                          client -> client.update(count, id, 1)))
+              .toList();
+      CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)).get();
+
+    } while (rows > 4 && site.admin("SELECT DISTINCT xmin::text" + written).size() == rows);
+
+    assertThat(site.admin("SELECT DISTINCT n" + written)).containsExactly("" + rounds * 600 / rows);
+    assertThat(site.labelOf("notes", 1)).containsExactly("religion");
+    assertThat(site.labelOf("notes", 2)).isEmpty();
   }
 
   @Test

@@ -69,7 +69,7 @@ class UnconfirmedPipesTest {
   void aWriteThatIsQueuedBehindThemNeitherHoldsUpATighteningNorOutlivesIt() throws Exception {
     loseTheStandby(Duration.ofMinutes(1), 100);
     var unused = LongStream.range(2, 60).mapToObj(id -> clients.put(id, "stuck")).toList();
-    Site.patiently().until(() -> site.admin("SELECT 1" + WAITING).size() == 8);
+    Site.patiently().until(() -> site.admin("SELECT 1" + WAITING).size() == 2);
     CompletableFuture<Answer> queued = pick();
     site.mesh.apply(Site.TIGHTER);
     assertThat(Clients.failureOf(queued)).isInstanceOf(BlockedException.class);

@@ -119,12 +119,13 @@ public final class Trip {
     return writing != null;
   }
 
-  /** Whether it inserts one row or fails, so that it always checks its deadline. */
+  /** Whether it inserts or upserts one row or fails, so that it always checks its deadline. */
   public boolean appends() {
     return plan instanceof WritePlan written
         && plan.analysis().kind() == Analysis.Kind.INSERT
         && written.write().flat()
-        && written.write().onConflict() == Write.OnConflict.FAIL;
+        && written.write().onConflict() != Write.OnConflict.DO_NOTHING
+        && !written.write().conflictFilter();
   }
 
   /** By the server's clock. Of the appends that share a commit, the earliest must run last. */
@@ -172,14 +173,18 @@ public final class Trip {
     if (writing == null) {
       return true;
     }
-    boolean crashed = sqlState == null || CRASHES.stream().anyMatch(sqlState::startsWith);
-    SQLException error = new SQLException("", crashed ? Queries.OUTCOME_UNKNOWN : sqlState);
+    SQLException error =
+        new SQLException("", mayBeCrash(sqlState) ? Queries.OUTCOME_UNKNOWN : sqlState);
     writing.write.failed(error);
     if (!Deadline.isOutcomeUnknown(error)) {
       return true;
     }
     raiseWriter(writing);
     return false;
+  }
+
+  public static boolean mayBeCrash(@Nullable String sqlState) {
+    return sqlState == null || CRASHES.stream().anyMatch(sqlState::startsWith);
   }
 
   private void raiseWriter(Writing done) {
