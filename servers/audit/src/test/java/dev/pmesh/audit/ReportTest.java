@@ -167,6 +167,7 @@ class ReportTest {
   void timesAreAgesDatesOrInstants() {
     assertThat(Moments.parse("2027-01-31")).isEqualTo("2027-01-31T00:00:00Z");
     assertThat(Moments.parse("2027-01-31T18:00:00+02:00")).isEqualTo("2027-01-31T16:00:00Z");
+    assertThat(Moments.parse("2027-01-08 13:48")).isEqualTo("2027-01-08T13:48:00Z");
     assertThat(Moments.parse("2d")).isBefore(Moments.parse("47h")).isAfter(Moments.parse("2940m"));
     assertThatThrownBy(() -> Moments.parse("yesterday")).hasMessageContaining("not a time");
   }

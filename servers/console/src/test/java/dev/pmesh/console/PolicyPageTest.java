@@ -104,6 +104,23 @@ class PolicyPageTest extends InBrowser {
   }
 
   @Test
+  void aDraftOutlivesAReloadAndItsLinesAreNumbered() throws Exception {
+    signIn(Role.ADMIN);
+    one("a[href='#policy']").click();
+    eventually(() -> assertThat(candidate()).isEqualTo(LiveMesh.POLICY));
+    one("textarea").sendKeys("# one\n# two");
+    String draft = candidate();
+
+    browser.navigate().refresh();
+
+    eventually(() -> assertThat(text("#history")).contains("version 1"));
+    assertThat(candidate()).isEqualTo(draft).contains("# two");
+    assertThat(one("#lines").getDomProperty("textContent"))
+        .startsWith("1\n2\n")
+        .endsWith("\n" + draft.split("\n", -1).length);
+  }
+
+  @Test
   void aDraftOutlivesItsSignInForTheSameCallerOnly() throws InterruptedException {
     openPolicy();
     one("textarea").sendKeys("# mine");

@@ -19,7 +19,7 @@ public final class Moments {
 
   /**
    * Reads an age such as {@code 90s}, {@code 15m}, {@code 6h} or {@code 30d}, a UTC date, an ISO
-   * 8601 time with its offset, or a time as the console shows it.
+   * 8601 time with its offset, or a UTC time such as {@code 2027-01-08 13:48}.
    *
    * @throws IllegalArgumentException for anything else
    */
@@ -28,7 +28,7 @@ public final class Moments {
       if (text.matches("\\d{1,6}[smhd]")) {
         return Instant.now().minus(Duration.parse((text.endsWith("d") ? "P" : "PT") + text));
       }
-      String iso = text.replaceFirst("^(\\S+) (\\S+) UTC$", "$1T$2Z");
+      String iso = text.replaceFirst("^(\\S+) ([\\d:.]+)( UTC)?$", "$1T$2Z");
       Instant time =
           iso.contains("T")
               ? OffsetDateTime.parse(iso).toInstant()
@@ -36,7 +36,10 @@ public final class Moments {
       return Instant.ofEpochMilli(time.toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new IllegalArgumentException(
-          "'" + text + "' is not a time like 15m, 6h, 30d, 2027-01-31 or 2027-01-31T18:00:00Z", e);
+          "'"
+              + text
+              + "' is not a time like 15m, 6h, 30d, 2027-01-31, 2027-01-31 18:00 or 2027-01-31T18:00:00Z",
+          e);
     }
   }
 

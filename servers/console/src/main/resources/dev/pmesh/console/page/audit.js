@@ -22,9 +22,9 @@ function showing(search, ...content) {
 /** Clears the last answer, so that no error stands above it, and drops this one if it is overtaken. */
 async function ask(path, query) {
   const turn = ++newest;
-  showing(null);
+  showing(null, faint('Searching…'));
   $('#why').hidden = true;
-  const answer = await get(path, query);
+  const answer = await get(path, query).finally(() => turn === newest && showing(null));
   return turn === newest && answer;
 }
 

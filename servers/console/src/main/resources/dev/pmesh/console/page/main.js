@@ -24,11 +24,15 @@ let signingOut = false;
 let liveVersion;
 let categoriesFor;
 
-/** Reloads, since nothing that one caller was shown may stay in the page for the next. */
-function leave() {
+function remember() {
   if (knownCaller && !signingOut) {
     sessionStorage.setItem(ENDED, JSON.stringify({ caller: knownCaller, draft: policy.draft() }));
   }
+}
+
+/** Reloads, since nothing that one caller was shown may stay in the page for the next. */
+function leave() {
+  remember();
   location.reload();
 }
 
@@ -115,6 +119,7 @@ $('#sign-out').addEventListener('click', reporting(async () => {
   await signOut();
   leave();
 }));
+addEventListener('pagehide', () => policy.draft() && remember());
 addEventListener('hashchange', reporting(route));
 display('sign-in');
 setInterval(() => (document.hidden || current === 'sign-in' ? health.rest() : health.checkAge()), STATUS_MILLIS);

@@ -20,6 +20,16 @@ export const draft = () => editor.value !== base.yaml && { base, yaml: editor.va
 
 export function resume(saved) {
   ({ base, yaml: editor.value } = saved);
+  numberLines();
+}
+
+function numberLines() {
+  $('#lines').textContent = editor.value.split('\n').map((_, index) => index + 1).join('\n');
+  followEditor();
+}
+
+function followEditor() {
+  $('#lines').scrollTop = editor.scrollTop;
 }
 
 export async function open() {
@@ -60,6 +70,7 @@ function start({ version, yaml }) {
   const before = editor.value;
   editor.value = yaml;
   base = { version, yaml: editor.value };
+  numberLines();
   if (editor.value !== before) {
     dropPreview();
   }
@@ -80,7 +91,7 @@ async function past(version) {
   const diff = await get('policy/diff', { version });
   if (turn === newestDiff) {
     previewed = false;
-    show($('#diff'), h('h2', {}, `What version ${version} changed`), changes(diff));
+    show($('#diff'), h('h2', {}, `What version ${version} changed`), changes(diff)).firstChild.scrollIntoView({ block: 'center' });
   }
 }
 
@@ -155,3 +166,5 @@ function changes({ gained, lost, edits, approvals }) {
 
 form.addEventListener('submit', reporting(preview));
 editor.addEventListener('input', dropPreview);
+editor.addEventListener('input', numberLines);
+editor.addEventListener('scroll', followEditor);
