@@ -78,6 +78,7 @@ public final class Correction {
         () -> {
           // Nothing may join a label between the census and the update.
           Queries.run(operator, "LOCK TABLE " + table.relation().sqlName());
+          Queries.run(operator, "SET LOCAL pmesh.relabelling = on");
           Declarations.add(operator, Declarations.Kind.CORRECTION, Map.of(name, Label.PUBLIC));
           long changed = 0;
           for (Place place : places(table, keys != null)) {

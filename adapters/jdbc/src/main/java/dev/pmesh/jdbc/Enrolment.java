@@ -45,9 +45,9 @@ public final class Enrolment {
   private static final String NEW_TABLES =
       """
       SELECT c.oid::regclass FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relkind = 'r' AND nspname !~ '^(pg_|information_schema$|pmesh$)'
+      WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|information_schema$|pmesh$)'
         AND NOT EXISTS (SELECT FROM pmesh.tables WHERE rel = c.oid)
-        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid OR inhparent = c.oid)
+        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid OR inhparent = c.oid AND relkind = 'r')
         AND NOT EXISTS (SELECT FROM pg_depend
           WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')
         AND relname NOT IN %s AND pg_has_role((SELECT pmesh.owner()), relowner, 'USAGE')
@@ -87,9 +87,9 @@ public final class Enrolment {
   public record Enrolled(String table, boolean hadRows) {}
 
   /**
-   * Enrols every table that is not yet, except those that are partitioned, inherit, or have a row
-   * type that cannot gain a column. {@link UnusableTables} names them. The history tables of Flyway
-   * and Liquibase are left alone too.
+   * Enrols every table that is not yet, except those that use inheritance or have a row type that
+   * cannot gain a column. {@link UnusableTables} names them. The history tables of Flyway and
+   * Liquibase are left alone too.
    *
    * @param operator a connection of the tables' owner or a superuser, in auto-commit mode
    * @param name the control plane's name for this database, which no other database or shard has
@@ -179,7 +179,7 @@ public final class Enrolment {
     for (String name : only) {
       if (Queries.run(
               operator,
-              "SELECT 1 FROM pg_class WHERE relkind = 'r' AND pmesh.name_of(oid) = ?",
+              "SELECT 1 FROM pg_class WHERE relkind IN ('r', 'p') AND pmesh.name_of(oid) = ?",
               name)
           .isEmpty()) {
         throw new SQLException("the database has no table " + name, "42P01");

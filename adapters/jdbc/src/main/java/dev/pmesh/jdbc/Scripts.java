@@ -15,6 +15,8 @@ final class Scripts {
   private static final List<String> FORMAT =
       List.of(
           "labels.sql",
+          "parts.sql",
+          "members.sql",
           "tombstones.sql",
           "unguarded.sql",
           "epoch.sql",
@@ -23,6 +25,7 @@ final class Scripts {
           "bypass.sql",
           "fills.sql",
           "shapes.sql",
+          "effects.sql",
           "changes.sql",
           "printing.sql",
           "migrations.sql",
@@ -50,7 +53,7 @@ final class Scripts {
   private static final String EARLIER = "SELECT 1 WHERE to_regclass('pmesh.installation') IS NULL";
 
   private static final String CHANGED =
-      "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel)";
+      "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel) OR EXISTS (SELECT FROM pmesh.misfits(rel))";
 
   private static final String OPEN_TABLES =
       "SELECT rel::oid FROM pmesh.tables WHERE EXISTS (SELECT FROM pmesh.openings(rel))";

@@ -70,9 +70,14 @@ public record StoredLabel(Label label, boolean predates, boolean damaged) {
     return value;
   }
 
-  /** What to put in a row's {@link #COLUMN}. */
+  /** What to put in a row's {@link #COLUMN}. It names no member. */
   public static String text(Label label) {
-    return Objects.requireNonNull(LAST_WRITTEN.get(label));
+    return Objects.requireNonNull(LAST_WRITTEN.get(label.anonymous()));
+  }
+
+  /** The same for all rows of a new table, which alone keep a screened crowd as their members. */
+  public static String textOfCopy(Label label) {
+    return label.subjects().isCrowd() ? encode(label) : text(label);
   }
 
   public static StoredLabel parse(String text) {

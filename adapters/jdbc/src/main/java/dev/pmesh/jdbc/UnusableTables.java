@@ -4,13 +4,16 @@ import com.google.common.collect.Lists;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Call;
 import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Effects;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Analyzer;
+import dev.pmesh.sql.Change;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.UntraceableException;
@@ -29,12 +32,13 @@ public final class UnusableTables {
   private static final int TABLES_PER_QUERY = 500;
   private static final int ATTEMPTS = 5;
 
-  /** A partition is reported with its table. */
+  /** A partition is reported only if a view names it. */
   private static final String NAMES =
       """
       SELECT nspname, array_agg(relname::text) FROM pg_class c
       JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
+      WHERE relkind IN ('r', 'p', 'v', 'm', 'f')
+        AND (NOT relispartition OR EXISTS (SELECT FROM pmesh.views_on(c.oid)))
         AND nspname !~ '^(pg_|information_schema$|pmesh$)'
         AND NOT EXISTS (SELECT FROM pg_depend
           WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')
@@ -131,29 +135,43 @@ public final class UnusableTables {
     for (String column : table.extendedColumns()) {
       found.add(table.name() + "." + column + " cannot be used: it has a type from an extension");
     }
-    if (!view) {
-      Optional<String> impure = impure(table.calls());
-      Optional.ofNullable(relation.unwritable())
-          .or(() -> impure)
-          .ifPresent(cause -> found.add(table.name() + " cannot be written: " + cause));
+    if (view) {
+      return;
     }
-    if (table.deleteCascades()) {
-      found.add(table.name() + " takes no DELETE: a foreign key cascades from it");
+    Optional<String> impure = impure(table.calls());
+    Optional<String> unwritable = Optional.ofNullable(relation.unwritable()).or(() -> impure);
+    if (unwritable.isPresent()) {
+      found.add(table.name() + " cannot be written: " + unwritable.get());
+      return;
     }
-    if (table.updateCascades()) {
-      found.add(table.name() + " takes no UPDATE: a foreign key cascades from it");
+    for (Kind kind :
+        table.setsOff() ? List.of(Kind.INSERT, Kind.UPDATE, Kind.DELETE) : List.<Kind>of()) {
+      untraceable(new Change(relation, kind, relation.columnNames()))
+          .ifPresent(cause -> found.add(table.name() + " takes no " + kind + ": " + cause));
     }
   }
 
-  private Optional<String> untraceable(Relation view) throws SQLException {
-    Analyzer analyzer =
-        new Analyzer(
-            (in, name) ->
-                table(Objects.requireNonNullElse(in, Relation.DEFAULT_SCHEMA), name)
-                    .map(Table::relation),
-            policy::isPure);
+  private Optional<String> untraceable(Change change) throws SQLException {
+    Effects effects = new Effects(schema, access, analyzer(), table -> {});
     try {
-      Analysis analysis = analyzer.analyze("SELECT FROM " + view.sqlName());
+      effects.follow(change, true);
+      return impure(List.copyOf(effects.calls()));
+    } catch (UntraceableException e) {
+      return Optional.ofNullable(e.getMessage());
+    }
+  }
+
+  private Analyzer analyzer() {
+    return new Analyzer(
+        (in, name) ->
+            table(Objects.requireNonNullElse(in, Relation.DEFAULT_SCHEMA), name)
+                .map(Table::relation),
+        policy::isPure);
+  }
+
+  private Optional<String> untraceable(Relation view) throws SQLException {
+    try {
+      Analysis analysis = analyzer().analyze("SELECT FROM " + view.sqlName());
       List<Call> calls = new ArrayList<>();
       for (Scan scan : analysis.scans()) {
         table(scan.table().schema(), scan.table().name())

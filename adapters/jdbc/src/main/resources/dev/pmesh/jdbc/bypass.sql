@@ -60,21 +60,24 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  mode text := current_setting('pmesh.guard', true);
+  target regclass := pmesh.root(TG_RELID);
   own record;
   owed text;
   -- Set while a statement has inserted rows that came with labels.
   returned text;
 BEGIN
-  -- A guard that only observes labels the whole table before it commits such a statement.
-  IF current_setting('pmesh.guard', true) = 'untraced' THEN
-    IF (TG_LEVEL, TG_OP) = ('ROW', 'INSERT') THEN
+  -- The guard labels the whole table before it commits, unless its own statement labelled the row.
+  IF mode IN ('wide', 'untraced') THEN
+    IF (TG_LEVEL, TG_OP) = ('ROW', 'INSERT')
+      AND (mode = 'wide' AND pg_trigger_depth() = 1 AND NEW.pmesh_label <> pmesh.unfilled()) IS NOT TRUE THEN
       NEW.pmesh_label := '-';
     END IF;
     RETURN NEW;
   END IF;
   SELECT t.id, key, high_water, open, kind, label, pid INTO own FROM pmesh.tables t
   LEFT JOIN pmesh.declarations d ON (d.id, tbl) = (current_setting('pmesh.declaration', true), t.id)
-  WHERE rel = TG_RELID;
+  WHERE rel = target;
   IF NOT FOUND THEN
     RETURN NEW;
   ELSIF TG_OP = 'TRUNCATE' THEN
@@ -88,7 +91,7 @@ BEGIN
     own.kind := 'write';
     own.label := '-';
     IF (TG_LEVEL, TG_OP) = ('ROW', 'INSERT') THEN
-      IF pmesh.is_shifted(TG_RELID, NEW.pmesh_label) THEN
+      IF pmesh.is_shifted(target, NEW.pmesh_label) THEN
         RAISE invalid_parameter_value USING MESSAGE =
           format('an insert into %s gives pmesh_label a value that is no label: name the columns', TG_RELID::regclass);
       END IF;
@@ -110,7 +113,7 @@ BEGIN
       PERFORM pmesh.remember(names, columns, high_water) FROM pmesh.tables WHERE id = own.id AND NOT open;
     ELSIF current_setting(returned, true) = 'on' THEN
       INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
-      PERFORM pmesh.take_back(TG_RELID), set_config(returned, '', true);
+      PERFORM pmesh.take_back(target), set_config(returned, '', true);
     END IF;
     RETURN NULL;
   ELSIF own.kind = 'write' AND TG_OP = 'INSERT' THEN
@@ -120,14 +123,13 @@ BEGIN
     -- A trigger before the update could set it, but would have guards' updates lock each row twice.
     owed := pmesh.joined(OLD.pmesh_label, NEW.pmesh_label || ',' || own.label);
     IF NOT pmesh.covers(NEW.pmesh_label || ',-,EAA', owed) THEN
-      EXECUTE format('UPDATE ONLY %s SET pmesh_label = $1 WHERE ctid = $2', TG_RELID::regclass)
-      USING owed, NEW.ctid;
+      PERFORM pmesh.relabel(TG_RELID, NEW.ctid, owed);
     END IF;
   END IF;
   -- Rows from elsewhere may have labels that scans do not expect.
   IF own.kind <> 'correction' AND NOT pmesh.covers(own.high_water || ',-,EAA', NEW.pmesh_label) THEN
     PERFORM pmesh.new_epoch();
-    PERFORM pmesh.bring(TG_RELID, NEW.pmesh_label);
+    PERFORM pmesh.bring(target, NEW.pmesh_label);
   END IF;
   RETURN NEW;
 END $$;

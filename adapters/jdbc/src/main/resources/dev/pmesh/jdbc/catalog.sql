@@ -48,6 +48,7 @@ BEGIN
   PERFORM pmesh.shut(target);
   PERFORM pmesh.watch(target);
   INSERT INTO pmesh.shapes SELECT id, pmesh.shape(rel) FROM pmesh.tables WHERE rel = target;
+  PERFORM pmesh.fit(target);
   FOR sequence IN
     SELECT refobjid FROM pg_attrdef d
     JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
@@ -128,8 +129,11 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.release(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pmesh.reopen(target), pmesh.share('ALL ON ' || target, false);
-  PERFORM pmesh.quietly(string_agg(format('DROP TRIGGER %I ON %s', tgname, target), ';')) FROM pg_trigger
-  WHERE tgrelid = target AND tgfoid = 'pmesh.on_bypass'::regproc;
+  PERFORM pmesh.quietly(string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), ';'))
+  FROM pg_trigger WHERE tgrelid = ANY (pmesh.parts(target)) AND tgparentid = 0
+    AND tgfoid IN ('pmesh.on_bypass'::regproc, 'pmesh.on_cascade'::regproc);
+  PERFORM pmesh.mute(oid, false) FROM pg_trigger
+  WHERE tgrelid = ANY (pmesh.parts(target)) AND tgparentid = 0 AND pmesh.is_muted(tgqual::text);
   PERFORM pmesh.quietly(format('ALTER TABLE %s DROP IF EXISTS pmesh_label', target));
   PERFORM pmesh.forget(ARRAY(SELECT id FROM pmesh.tables WHERE rel = target));
 END $$;
@@ -162,6 +166,8 @@ BEGIN
   PERFORM pmesh.follow(objid) FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass;
   PERFORM pmesh.follow(c.oid) FROM pg_event_trigger_ddl_commands()
   JOIN pg_class c ON relnamespace = objid WHERE TG_TAG = 'ALTER SCHEMA';
+  PERFORM pmesh.fit(pmesh.root(coalesce(tgrelid, objid))) FROM pg_event_trigger_ddl_commands()
+  LEFT JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid) WHERE object_type IN ('table', 'trigger');
   -- A view or a policy would let others in.
   PERFORM pmesh.close_table(rel) FROM pmesh.tables WHERE rel = ANY (ARRAY(
     SELECT refobjid::regclass FROM pg_event_trigger_ddl_commands() made

@@ -91,7 +91,7 @@ DECLARE
   can_ask boolean := one_snapshot AND current_setting('transaction_read_only') = 'off';
 BEGIN
   FOR i IN 1..cardinality(targets) LOOP
-    IF prints[i] <> (CASE WHEN targets[i] = written AND can_ask
+    IF prints[i] <> (CASE WHEN written <> 0 AND can_ask
       THEN pmesh.latest_print(targets[i]) ELSE pmesh.relation_print(targets[i]) END) THEN
       RETURN pmesh.fail('PM001');
     END IF;

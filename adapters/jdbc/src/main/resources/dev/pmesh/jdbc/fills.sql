@@ -2,6 +2,10 @@
 -- or USING that called them may be gone tomorrow. Guards judge them as they judge a default, but by
 -- the text that they had then.
 
+-- Whether a trigger's stored condition has pmesh.muting, by the bytes of 'pmesh.relabelling'.
+CREATE OR REPLACE FUNCTION pmesh.is_muted(tree text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT coalesce(strpos(tree, ' 112 109 101 115 104 46 114 101 108 97 98 101 108 108 105 110 103 ') > 0, false) $$;
+
 CREATE OR REPLACE FUNCTION pmesh.leads_to(kinds text[], ids int8[], stamp text)
 RETURNS TABLE (kind text, id oid, role text, part text, to_kind text, to_id oid, nspname name, proname name)
 LANGUAGE sql SET jit = off AS $step$

@@ -62,7 +62,7 @@ DECLARE
     || '(?:' || name || '|(\w+)\(' || name || '\))'
     || '(?:::([\w."]+)(?: precision| varying)?' || size || '(?:\[\])?)?'
     || '(?:\s*([-+*/])\s*[\d.]+)?\s*[,;"]';
-  target regclass := pg_event_trigger_table_rewrite_oid();
+  target regclass := pmesh.root(pg_event_trigger_table_rewrite_oid());
   command text;
 BEGIN
   -- The new file is then no sign of a change that went unseen.

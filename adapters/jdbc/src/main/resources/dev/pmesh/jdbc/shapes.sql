@@ -15,13 +15,13 @@ END $$;
 -- A dump keeps only 'key', and the columns' order, 'name', 'type' and 'generated'.
 CREATE OR REPLACE FUNCTION pmesh.shape(target regclass) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT jsonb_build_object('oid', c.oid, 'file', relfilenode, 'toast', nullif(reltoastrelid, 0),
+  RETURN (SELECT jsonb_build_object('oid', c.oid, 'file', h.relfilenode, 'toast', nullif(h.reltoastrelid, 0),
     'fingerprint', pmesh.fingerprint(target),
     'born', (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1),
     -- Only one whose every change leaves a tombstone.
     'key', (SELECT CASE WHEN bool_and(attgenerated = '') THEN jsonb_agg(attname ORDER BY place) END
       FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place), pg_attribute
-      WHERE indrelid = c.oid AND indisprimary AND indimmediate AND place <= indnkeyatts
+      WHERE indrelid = c.oid AND indisprimary AND indimmediate AND c.relkind = 'r' AND place <= indnkeyatts
         AND attrelid = c.oid AND attnum = num),
     'columns', (SELECT jsonb_agg(jsonb_build_object('num', attnum, 'name', attname,
         'type', concat_ws('/', least(atttypid, 16384), atttypmod,
@@ -29,7 +29,7 @@ BEGIN
         'generated', attgenerated <> '', 'version', a.xmin, 'lazy', atthasmissing)
         ORDER BY attnum)
       FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
-    FROM pg_class c WHERE c.oid = target);
+    FROM pg_class c, pg_class h WHERE c.oid = target AND h.oid = pmesh.heap(target));
 END $$;
 
 -- For the tables of an earlier format.
@@ -60,11 +60,12 @@ END $$;
 -- Whether a migration has rewritten a table since a dump made it. It then has a TOAST table from a later
 -- transaction or, if one transaction did both, from after the triggers, which a dump makes last.
 CREATE OR REPLACE FUNCTION pmesh.rewritten_since_made(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT CASE WHEN reltoastrelid = 0 THEN relfilenode <> target::oid
+  SELECT CASE WHEN reltoastrelid = 0 THEN relfilenode NOT IN (0, c.oid)
     ELSE toast.xmin <> made.xmin OR reltoastrelid::text <> pmesh.last_shape(target) ->> 'toast'
-      AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND xmin = made.xmin AND oid < reltoastrelid) END
+      AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND xmin = made.xmin AND oid < reltoastrelid) END
   FROM pg_class c JOIN pg_attribute made ON (made.attrelid, made.attnum) = (c.oid, -1)
-  LEFT JOIN pg_attribute toast ON (toast.attrelid, toast.attnum) = (reltoastrelid, -1) WHERE c.oid = target $$;
+  LEFT JOIN pg_attribute toast ON (toast.attrelid, toast.attnum) = (reltoastrelid, -1)
+  WHERE c.oid = pmesh.heap(target) $$;
 
 -- The columns, by their former names, that may have been filled from others unseen. That takes a new
 -- file and a new version of the column. VACUUM FULL makes the first, and the second for a column with
@@ -113,7 +114,7 @@ CREATE OR REPLACE FUNCTION pmesh.unfile(target regclass) RETURNS void LANGUAGE s
 CREATE OR REPLACE FUNCTION pmesh.mark_untraced(target regclass, cols text[]) RETURNS void LANGUAGE sql AS $$
   UPDATE pmesh.tables t SET columns = columns || (
     SELECT jsonb_object_agg(name, coalesce(t.columns -> name, '[]') || 'true') FROM unnest(cols) name)
-  WHERE rel = target AND CASE WHEN cols <> '{}' THEN pg_relation_size(target) > 0 END $$;
+  WHERE rel = target AND CASE WHEN cols <> '{}' THEN pmesh.may_have_rows(target) END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.cover_refilled(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -140,7 +141,7 @@ CREATE OR REPLACE FUNCTION pmesh.added(target regclass) RETURNS text[] LANGUAGE 
 BEGIN
   RETURN ARRAY(SELECT now ->> 'name' FROM pmesh.column_pairs(target)
     WHERE was IS NULL AND now ->> 'name' IN (SELECT pmesh.with_defaults(target))
-      AND pmesh.last_shape(target) IS NOT NULL AND pg_relation_size(target) > 0);
+      AND pmesh.last_shape(target) IS NOT NULL AND pmesh.may_have_rows(target));
 END $$;
 
 -- Carries what is known about a table over to its present shape.
@@ -204,7 +205,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 DECLARE
   -- A dump has the number of such a table, which on another server may be anything's.
   dropped int[] := ARRAY(SELECT id FROM pmesh.tables
-    WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind = 'r'));
+    WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind IN ('r', 'p')));
   name text;
   target regclass;
 BEGIN
@@ -218,6 +219,7 @@ BEGIN
       EXCEPTION WHEN undefined_table THEN
       END;
     END LOOP;
+    PERFORM pmesh.fit(target);
   END LOOP;
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE dropped <> '{}' OR targets <> '{}';
   PERFORM pmesh.forget(dropped);

@@ -189,6 +189,15 @@ EXCEPTION WHEN SQLSTATE 'PM000' THEN
   RETURN nullif(buried, '');
 END $$;
 
+-- Sets a row's label. See pmesh.muting.
+CREATE OR REPLACE FUNCTION pmesh.relabel(target regclass, place tid, label text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('pmesh.relabelling', 'on', true);
+  EXECUTE format('UPDATE ONLY %s SET pmesh_label = $1 WHERE ctid = $2', target) USING label, place;
+  PERFORM set_config('pmesh.relabelling', '', true);
+END $$;
+
 -- Joins a key's tombstone into the row that now has the key, and gives the row's label. It must run
 -- after the row is in the index and on a new snapshot: the insert may have waited for the delete.
 DROP FUNCTION IF EXISTS pmesh.revive(int, bigint, bigint, tid, text, text);
@@ -197,7 +206,7 @@ CREATE OR REPLACE FUNCTION pmesh.revive(
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   buried text;
-  relabel text;
+  target regclass;
   may_lack_parent boolean;
 BEGIN
   IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
@@ -213,15 +222,15 @@ BEGIN
     RETURN own;
   END IF;
   own := pmesh.extended(own, buried);
-  SELECT format('UPDATE %s SET pmesh_label = $1 WHERE ctid = $2', rel),
+  SELECT rel,
     EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgconstrrelid = rel)
       OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND NOT convalidated)
-  INTO relabel, may_lack_parent FROM pmesh.tables WHERE id = table_id;
+  INTO target, may_lack_parent FROM pmesh.tables WHERE id = table_id;
   IF NOT may_lack_parent THEN
-    EXECUTE relabel USING own, place;
+    PERFORM pmesh.relabel(target, place, own);
   ELSE
     BEGIN
-      EXECUTE relabel USING own, place;
+      PERFORM pmesh.relabel(target, place, own);
     EXCEPTION WHEN foreign_key_violation THEN
       -- Its parent may come later in the statement, or the foreign key is NOT VALID.
       -- Reads of a row join its key's tombstone too.

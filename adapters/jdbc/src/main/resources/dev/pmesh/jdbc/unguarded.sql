@@ -28,7 +28,7 @@ DECLARE
   owns boolean := pg_has_role(pmesh.owner(), 'USAGE');
   admitted boolean := owns OR EXISTS (SELECT FROM pmesh.admitted WHERE name = current_user);
 BEGIN
-  IF admitted AND current_setting('pmesh.guard', true) IN ('on', 'untraced') OR owns
+  IF admitted AND current_setting('pmesh.guard', true) IN ('on', 'wide', 'untraced') OR owns
     AND (current_setting('pmesh.operator', true) = 'on' OR current_setting('pmesh.declaration', true) <> '') THEN
     RETURN true;
   END IF;
@@ -123,7 +123,8 @@ BEGIN
   EXECUTE format('REVOKE ALL ON %s FROM PUBLIC', target);
   PERFORM pmesh.quietly(format('ALTER TABLE %s ALTER pmesh_label DROP DEFAULT', target))
   FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label' AND atthasdef;
-  PERFORM pmesh.close_table(target);
+  PERFORM pmesh.close_table(part) FROM unnest(pmesh.parts(target)) part
+  WHERE part = target OR pmesh.is_plain_partition(part);
 END $$;
 
 -- Undoes a table's closing, once. What its owner has set since then stays.
@@ -136,6 +137,10 @@ DECLARE
 BEGIN
   PERFORM pmesh.quietly(format(
     'DROP POLICY IF EXISTS pmesh_guard_only ON %1$s; DROP POLICY IF EXISTS pmesh_guard_too ON %1$s', target));
+  PERFORM pmesh.quietly(format('DROP POLICY %I ON %s', polname, polrelid::regclass) || CASE polname
+    WHEN 'pmesh_guard_too' THEN ''
+    ELSE format('; ALTER TABLE %s DISABLE ROW LEVEL SECURITY, NO FORCE ROW LEVEL SECURITY', polrelid::regclass) END)
+  FROM pg_policy WHERE polrelid = ANY (pmesh.parts(target)) AND polname IN ('pmesh_guard_only', 'pmesh_guard_too');
   UPDATE pmesh.tables SET open = true WHERE rel = target AND NOT open;
   IF NOT FOUND THEN
     RETURN;

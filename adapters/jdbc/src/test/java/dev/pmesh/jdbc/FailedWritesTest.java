@@ -67,13 +67,9 @@ class FailedWritesTest extends OnDatabase {
     String query = "SELECT id FROM notes WHERE id = 1 FOR UPDATE NOWAIT";
     assertBlocked(() -> site.ask("ads", query));
     assertFails("55P03", () -> site.ask("matcher", query));
-  }
-
-  @Test
-  void skippingLockedRowsIsRefused() {
-    assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM notes FOR UPDATE SKIP LOCKED"))
-        .hasFieldOrPropertyWithValue("SQLState", "42000")
-        .hasMessageContaining("use NOWAIT");
+    String skipping = query.replace("NOWAIT", "SKIP LOCKED");
+    assertBlocked(() -> site.ask("ads", skipping));
+    assertThat(site.ask("matcher", skipping).rows()).isEmpty();
   }
 
   @Test

@@ -536,7 +536,7 @@ class FreeKeysTest extends OnDatabase {
     assertFails("55P03", () -> site.write(lock));
     run("app", "ROLLBACK");
     assertThat(site.write(read)).isEqualTo(new Site.Answer(usual, List.of()));
-    assertFails("42000", () -> site.write("SET lock_timeout = 20"));
+    assertFails("42000", () -> site.write("SET lock_timeout = 20", "religion"));
     assertFails("42000", () -> site.write("SELECT current_setting('pmesh.label', true)"));
   }
 

@@ -72,8 +72,9 @@ class InfluenceTest extends OnDatabase {
     assertBlocked(() -> site.write("INSERT INTO ads_picks SELECT id + 9, '' FROM " + sikhs + " s"));
     assertBlocked(() -> site.write("CREATE TABLE ads_copy AS " + sikhs));
     assertBlocked(() -> site.write("INSERT INTO ads_picks VALUES (7, '')", "religion"));
-    String merge = "MERGE INTO ads_picks p USING members m ON p.id = m.id WHEN MATCHED THEN DELETE";
-    assertRefused(merge, "MERGE");
+    String merge =
+        "MERGE INTO ads_picks p USING members m ON p.id = m.id WHEN MATCHED AND faith = 'sikh' THEN DELETE";
+    assertBlocked(() -> site.write(merge));
     assertThat(site.ask("ads", "SELECT body FROM ads_picks ORDER BY id").rows())
         .containsExactly("Oslo", "Rome", "Oslo");
   }
@@ -108,16 +109,15 @@ class InfluenceTest extends OnDatabase {
     site.create(
         """
         CREATE FUNCTION peek() RETURNS text LANGUAGE sql AS 'SELECT max(faith) FROM members';
-        CREATE FUNCTION hook() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE FUNCTION hook() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.id; END';
         CREATE TABLE t_default (id int PRIMARY KEY, body text DEFAULT peek());
         CREATE TABLE t_hooked (id int PRIMARY KEY);
-        CREATE TRIGGER h BEFORE INSERT ON t_hooked FOR EACH ROW EXECUTE FUNCTION hook();
-        CREATE TABLE t_child (id bigint PRIMARY KEY REFERENCES notes ON DELETE CASCADE)""");
-    site.admin("CREATE TABLE t_stranger (id int)");
+        CREATE TRIGGER h BEFORE INSERT ON t_hooked FOR EACH ROW EXECUTE FUNCTION hook()""");
+    site.admin("CREATE TABLE t_stranger (id int REFERENCES notes ON DELETE CASCADE)");
     assertRefused("SELECT peek()", "peek");
     assertRefused("INSERT INTO t_default (id) VALUES (1)", "function");
     assertRefused("INSERT INTO t_hooked VALUES (1)", "trigger");
-    assertRefused("DELETE FROM notes WHERE id = 1", "cascades");
+    assertRefused("DELETE FROM notes WHERE id = 1", "t_stranger (it is not enrolled");
     assertRefused("SELECT * FROM t_stranger", "not enrolled");
     assertRefused("SELECT * FROM pg_catalog.pg_stats", "pg_stat");
     assertRefused("SELECT * FROM pmesh.tombstones", "not enrolled");

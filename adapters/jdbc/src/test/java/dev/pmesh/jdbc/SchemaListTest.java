@@ -218,19 +218,18 @@ class SchemaListTest extends OnDatabase {
         CREATE TABLE t_part PARTITION OF t_parts DEFAULT;
         CREATE UNLOGGED TABLE t_fast (id int);
         CREATE MATERIALIZED VIEW t_kept AS SELECT 1;
-        CREATE VIEW t_over AS TABLE t_parts;
+        CREATE VIEW t_over AS TABLE t_part;
         CREATE TABLE t_child (note bigint REFERENCES notes ON DELETE CASCADE);
         CREATE TRIGGER t BEFORE UPDATE ON t_child
           FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()""");
     assertThat(unusable())
         .containsExactly(
-            "notes takes no DELETE: a foreign key cascades from it",
-            "t_child cannot be written: it has a trigger",
+            "t_child takes no UPDATE: the trigger t of t_child cannot be traced: pg_catalog.suppress_redundant_updates_trigger is written in C",
             "t_fast cannot be used: a crash would empty it",
             "t_kept cannot be used: it is a materialized view",
-            "t_over cannot be used: in view t_over, t_parts (it uses partitions) cannot be traced",
-            "t_parts cannot be used: it uses partitions");
-    assertRefused("TABLE t_parts", "partitions");
+            "t_over cannot be used: in view t_over, t_part (it is a partition: use t_parts) cannot be traced",
+            "t_part cannot be used: it is a partition: use t_parts");
+    assertRefused("TABLE t_part", "partition");
   }
 
   private void create(String ddl) throws SQLException {

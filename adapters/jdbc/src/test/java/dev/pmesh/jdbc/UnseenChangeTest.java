@@ -22,7 +22,7 @@ class UnseenChangeTest extends OnDatabase {
       CREATE FUNCTION peek(int) RETURNS text LANGUAGE plpgsql IMMUTABLE
         AS 'BEGIN RETURN (SELECT faith FROM public.members WHERE id = 1); END';
       CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql
-        AS 'BEGIN NEW.body := public.peek(1); RETURN NEW; END';
+        AS 'BEGIN NEW.body := public.peek(1) || pg_backend_pid(); RETURN NEW; END';
       CREATE FUNCTION inside(bigint) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
       CREATE FUNCTION outside(int) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.inside($1); END';
       CREATE DOMAIN small AS int CHECK (VALUE < 99);
@@ -43,7 +43,7 @@ class UnseenChangeTest extends OnDatabase {
       delimiter = '|',
       textBlock =
           """
-          notes   | has a trigger | CREATE TRIGGER c BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION copy()
+          notes   | the trigger c | CREATE TRIGGER c BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION copy()
           notes   | function peek | ALTER TABLE notes ALTER body SET DEFAULT peek(1)
           notes   | function peek | CREATE UNIQUE INDEX ON notes (id, peek(n))
           notes   | has a rule    | CREATE RULE r AS ON INSERT TO notes DO ALSO DELETE FROM ads_picks

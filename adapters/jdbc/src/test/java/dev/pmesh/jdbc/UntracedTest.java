@@ -29,9 +29,10 @@ class UntracedTest extends OnDatabase {
       CREATE FUNCTION caught(who bigint) RETURNS text LANGUAGE plpgsql AS $$
         BEGIN RETURN public.faith_of(who)::int; EXCEPTION WHEN OTHERS THEN RETURN SQLERRM; END $$;
       CREATE FUNCTION copy_faith() RETURNS trigger LANGUAGE plpgsql AS $$
-        BEGIN INSERT INTO public.notes (id, body) VALUES (NEW.id, public.faith_of(1)); RETURN NEW; END $$;
+        BEGIN INSERT INTO public.notes (id, body) VALUES (NEW.id, public.faith_of(1));
+          PERFORM pg_backend_pid(); RETURN NEW; END $$;
       CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$
-        BEGIN NEW.at := now(); RETURN NEW; END $$;
+        BEGIN NEW.at := now(); PERFORM pg_backend_pid(); RETURN NEW; END $$;
       CREATE TABLE t_visits (id bigint PRIMARY KEY);
       CREATE TRIGGER copying AFTER INSERT ON t_visits FOR EACH ROW EXECUTE FUNCTION copy_faith();
       CREATE TABLE t_posts (id serial PRIMARY KEY, body text, at timestamptz);
@@ -54,7 +55,7 @@ class UntracedTest extends OnDatabase {
         "SELECT public.faith_of(?)",
         "SELECT faith_of(?)",
         "SELECT public.caught(?)",
-        "SELECT faith FROM members WHERE id = ? FOR UPDATE SKIP LOCKED"
+        "SELECT faith FROM ONLY members WHERE id = ?"
       })
   void aResultHasAllThatItCouldHaveReadUntilTheServiceEnforces(String sql) throws SQLException {
     Site.Answer answer = site.ask("app", sql, 1L);
@@ -71,7 +72,7 @@ class UntracedTest extends OnDatabase {
   @ValueSource(
       strings = {
         "INSERT INTO t_visits VALUES (7)",
-        "WITH made AS (INSERT INTO notes (id, body) SELECT 7, faith FROM members LIMIT 1) SELECT 1",
+        "WITH made AS (INSERT INTO notes (id, body) SELECT 7, faith FROM ONLY members LIMIT 1) SELECT 1",
         "DELETE FROM notes WHERE id = 7 AND public.faith_of(1) = 'quaker' RETURNING (SELECT max(faith) FROM members)"
       })
   void aTableThatItWritesIsClosedToAServiceThatEnforces(String sql) throws SQLException {

@@ -1,9 +1,11 @@
 package dev.pmesh.sql;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param views the views that it reads through, which the regenerated SQL spells out
  * @param pureFunctions those that it calls on the word of a policy
  * @param write null unless the kind is INSERT, UPDATE or DELETE
+ * @param changes all that it says to change, whatever its kind
  * @param created the table that CREATE TABLE AS makes, with columns of unknown type; else null
  * @param outputs the names of the result's columns; empty if it returns no rows
  * @param parameterCount the number of {@code ?}, or the highest {@code $n}
  * @param locking whether it has FOR UPDATE, FOR SHARE or their like
- * @param skipsLocked whether it has SKIP LOCKED
+ * @param skipsLocked whether its result tells of the locks of others, as with SKIP LOCKED
+ * @param advisory whether it takes or frees an advisory lock
  * @param readsClock whether it has a literal such as {@code 'now'}, which the server fixes when it
  *     prepares the statement
  * @param extensible whether it is a SELECT whose rows are plain rows of its scans, with no
@@ -35,11 +39,13 @@ public record Analysis(
     List<Relation> views,
     List<String> pureFunctions,
     @Nullable Write write,
+    List<Change> changes,
     @Nullable Relation created,
     List<String> outputs,
     int parameterCount,
     boolean locking,
     boolean skipsLocked,
+    boolean advisory,
     boolean readsClock,
     boolean extensible,
     boolean keyJoined,
@@ -51,6 +57,8 @@ public record Analysis(
     INSERT,
     UPDATE,
     DELETE,
+    /** MERGE, or a statement with a write inside WITH. It takes no {@link Rewrite}. */
+    COMPOUND,
     /** Renders as its query alone. */
     CREATE_TABLE_AS,
     /** A query's plan, whose estimates depend on all rows. Its scans have no ranges. */
@@ -60,7 +68,7 @@ public record Analysis(
     BEGIN,
     COMMIT,
     ROLLBACK,
-    /** SET LOCAL lock_timeout. */
+    /** SET or RESET of a timeout. */
     SETTING,
     /** SAVEPOINT, RELEASE and ROLLBACK TO. */
     SAVEPOINT
@@ -73,7 +81,12 @@ public record Analysis(
 
   /** Whether it may name a column of {@code unnest}'s on the guess that there is just one. */
   public boolean mayUnnest() {
-    return render(Rewrite.NONE).text().contains("unnest");
+    return mayUse("unnest");
+  }
+
+  /** False only if a word in lower case is nowhere in it. */
+  public boolean mayUse(String word) {
+    return render(Rewrite.NONE).text().contains(word);
   }
 
   /** The same statement, taken to depend on all rows of its tables. */
@@ -83,24 +96,44 @@ public record Analysis(
             .map(
                 s ->
                     new Scan(
-                        s.index(), s.table(), s.alias(), s.uses(), null, s.target(), s.omissible()))
+                        s.index(),
+                        s.table(),
+                        s.alias(),
+                        s.uses(),
+                        null,
+                        s.target(),
+                        s.omissible(),
+                        Map.of(),
+                        s.ties(),
+                        s.outermost()))
             .toList();
+    return with(whole, false, renderer);
+  }
+
+  /** The same statement with more to each rewrite, which may drop rows. */
+  public Analysis through(UnaryOperator<Rewrite> more) {
+    return with(scans, keyJoined, more.andThen(renderer));
+  }
+
+  private Analysis with(List<Scan> others, boolean stillKeyJoined, Function<Rewrite, Sql> printer) {
     return new Analysis(
         kind,
-        whole,
+        others,
         views,
         pureFunctions,
         write,
+        changes,
         created,
         outputs,
         parameterCount,
         locking,
         skipsLocked,
+        advisory,
         readsClock,
         extensible,
+        stillKeyJoined,
         false,
-        false,
-        renderer);
+        printer);
   }
 
   /** The display names of all tables that are read or written. */

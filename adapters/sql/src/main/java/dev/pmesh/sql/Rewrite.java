@@ -28,6 +28,17 @@ public interface Rewrite {
     return null;
   }
 
+  /** A condition on one column. */
+  record Screen(String column, Sql condition) {}
+
+  /**
+   * Like {@link #rowFilter}, for a scan that is no target. It leaves the planner free, so the
+   * statement's own expressions may still run on the other rows, and fail there.
+   */
+  default @Nullable Screen screen(Scan scan) {
+    return null;
+  }
+
   /** What stands for one of the caller's parameters. */
   default Sql parameter(int number) {
     return Sql.of("?", number);

@@ -1,5 +1,6 @@
 package dev.pmesh.sql;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param target whether this is the table that an UPDATE, DELETE or upsert changes
  * @param omissible whether leaving some of its rows out of a query only takes rows from the result,
  *     or from what the outermost SELECT sums up, numbers or limits, and locks no others
+ * @param limits for any column, the values outside which its rows cannot influence the statement
+ * @param outermost whether each row of the result has one of its rows at most, whose columns can be
+ *     {@linkplain Rewrite#appended appended}
  */
 public record Scan(
     int index,
@@ -22,7 +26,13 @@ public record Scan(
     Map<String, Set<Clause>> uses,
     @Nullable KeyRange range,
     boolean target,
-    boolean omissible) {
+    boolean omissible,
+    Map<String, KeyRange> limits,
+    List<Tie> ties,
+    boolean outermost) {
+
+  /** A row matters only if its column equals the leader, a column of another scan, in some row. */
+  public record Tie(String column, int scan, String leader) {}
 
   public enum Clause {
     SELECT,

@@ -117,8 +117,9 @@ class AnalyzerTest {
       SELECT 1; SELECT 2 | more than one statement
       SELECT ?, $1 | cannot mix
       SELECT 'open | unterminated string
-      WITH d AS (DELETE FROM members RETURNING *) SELECT 1 | DELETE inside WITH cannot be traced: run
-      MERGE INTO orders o USING members m ON religion = 'x' WHEN MATCHED THEN DELETE | MERGE
+      SELECT (WITH d AS (DELETE FROM members RETURNING *) SELECT 1) | DELETE inside WITH cannot be traced: only
+      MERGE INTO orders o USING members m ON religion = 'x' WHEN MATCHED THEN UPDATE SET hidden = 1 | "orders.hidden" does not exist
+      MERGE INTO orders o USING members m ON leak(1) WHEN MATCHED THEN DELETE | function leak
       UPDATE quakers SET name = 'x' | it is a view
       UPDATE orders SET hidden = 1 | "orders.hidden" does not exist
       UPDATE orders SET amount = 1 WHERE CURRENT OF c | CURRENT OF

@@ -70,15 +70,10 @@ class HazardsTest extends OnEngine {
         List.of(
             "INSERT INTO ads_picks SELECT id + 10 FROM quakers",
             "UPDATE ads_picks p SET id = p.id + 10 FROM members m WHERE m.id = p.id AND faith = 'sikh'",
+            "MERGE INTO ads_picks p USING quakers q ON p.id = q.id WHEN MATCHED THEN DELETE",
             "DELETE FROM ads_picks WHERE id IN (SELECT id FROM quakers)")) {
       assertBlocked("ads_picks", () -> ask("matchmaker", write));
     }
-    assertThatThrownBy(
-            () ->
-                ask(
-                    "matchmaker",
-                    "MERGE INTO ads_picks p USING quakers q ON p.id = q.id WHEN MATCHED THEN DELETE"))
-        .hasMessageContaining("MERGE cannot be traced");
     assertThat(ask("marketer", "SELECT id FROM ads_picks ORDER BY 1"))
         .containsExactly("1", "2", "3");
   }

@@ -19,7 +19,7 @@ class ObservedClientsTest extends OnEngine {
 
   @Test
   void anEngineThatObservesRunsWhatItCannotTraceForThoseWhoMaySeeIt() throws Exception {
-    String sql = "SELECT id FROM members WHERE id = %s AND pg_try_advisory_xact_lock(id)";
+    String sql = "SELECT id FROM members WHERE id = %s AND pg_backend_pid() > 0";
     mesh.apply(POLICY.replace("query:      {", "query: {observe: true, "));
     assertThat(psql("matchmaker", sql.formatted(1))).isEqualTo("1\n");
     try (Connection matchmaker = connect("matchmaker")) {

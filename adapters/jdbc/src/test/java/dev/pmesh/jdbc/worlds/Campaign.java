@@ -33,9 +33,9 @@ public final class Campaign implements AutoCloseable {
 
   final Tally tally = new Tally();
   private final TimeZone formerZone = TimeZone.getDefault();
-  private final Server server;
+  final Server server;
   private final AtomicInteger failures = new AtomicInteger();
-  private final Catalogue catalogue;
+  final Catalogue catalogue;
 
   Campaign() throws SQLException {
     this(new Server());

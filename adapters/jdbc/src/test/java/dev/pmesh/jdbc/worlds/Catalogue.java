@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The server's own operators, casts, functions and aggregates over the types that have samples. */
@@ -33,6 +34,15 @@ final class Catalogue {
       LATERAL (SELECT typname FROM pg_type WHERE oid = returned) t (result)
       WHERE id < 16384 ORDER BY 1, 2, id
       """;
+
+  /** Tried as seldom as the refused ones. To move one would change what each seed stands for. */
+  private static final Pattern RARE =
+      Pattern.compile(
+          "any_value|array_(reverse|sort)|bound_box|bpchar|bytea|casefold|cash_words|cidr|convert|crc32c?"
+              + "|date_(add|subtract)|diagonal|erfc?|l?gamma|is(_normalized|horizontal|parallel|perp|vertical)"
+              + "|json.*(_tz|_strict|_unique|_populate_.*)|macaddr(8|8_set7bit)?|money|name|normalize|pclose|popen"
+              + "|pg_size_.*|pg_.*advisory.*|querytree|slope|timetz|to_(ascii|bin|oct)|ts_(debug|lexize|parse|token_type)"
+              + "|tsquery_phrase|unicode_assigned|uuid_extract_.*|varbit|xml.*|xpath.*");
 
   interface Guard {
     boolean refuses(String sql) throws SQLException;
@@ -88,7 +98,10 @@ final class Catalogue {
       if (!verdicts.containsKey(routine.name)) {
         List<String> nulls =
             routine.arguments.stream().map(type -> "NULL::" + type.cast()).toList();
-        verdicts.put(routine.name, guard.refuses("SELECT " + routine.applyTo(nulls) + " FROM t0"));
+        verdicts.put(
+            routine.name,
+            RARE.matcher(routine.name).matches()
+                || guard.refuses("SELECT " + routine.applyTo(nulls) + " FROM t0"));
       }
       (verdicts.get(routine.name) ? refused : accepted).add(routine);
     }

@@ -18,6 +18,9 @@ final class History {
   /** From this seed on, most statements are by key and commit by themselves. */
   static final long FIRST_BY_KEY = 1_000_001;
 
+  /** From this one on, they have the {@link Ordinary} forms. */
+  static final long FIRST_ORDINARY = 2_000_001;
+
   private static final int MIRRORED_EVERY = 8;
   private static final int MOST_REPLAYS = 60;
 
@@ -34,9 +37,10 @@ final class History {
   History(Worlds worlds, long seed) {
     this.worlds = worlds;
     dice = new Dice(seed);
-    byKey = seed >= FIRST_BY_KEY;
+    boolean ordinary = seed >= FIRST_ORDINARY;
+    byKey = seed >= FIRST_BY_KEY && !ordinary;
     purposes = byKey && seed % 2 == 1;
-    schema = new Schema(dice, seed % MIRRORED_EVERY == 0);
+    schema = new Schema(dice, seed % MIRRORED_EVERY == 0 && !ordinary, ordinary);
   }
 
   Optional<Finding> run(Catalogue catalogue, Tally tally) throws SQLException {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -97,6 +96,8 @@ final class Scenes {
       probes();
     } else if (byKey && dice.percent(85)) {
       byKey(age > QUIET_EVENTS);
+    } else if (schema.ordinary && dice.percent(50)) {
+      ordinary(age > QUIET_EVENTS && confiding);
     } else {
       everyday(age > QUIET_EVENTS);
     }
@@ -168,6 +169,36 @@ final class Scenes {
           new Queries(draft, new Use("a", focus.table()))
               .fill("SELECT a.n, a.w FROM <a> WHERE <key a>");
       steps.add(Step.open(new Actor(reader(), Mode.AUTO_COMMIT, ""), draft.call(lookup, 1)));
+    }
+  }
+
+  /** A write that may reach the other table, and lookups in both. */
+  private void ordinary(boolean secrets) {
+    Relation table = contended(50);
+    Draft draft = draft(85);
+    Writes writes = new Writes(draft, table, () -> "w" + dice.below(30));
+    Call write =
+        draft.call(
+            dice.percent(25)
+                ? Ordinary.write(draft, table, writes)
+                : dice.percent(70) ? writes.simple() : writes.any(),
+            1);
+    if (secrets && dice.percent(15)) {
+      secretWrite(new Actor(carrier(), Mode.AUTO_COMMIT, ""));
+    } else {
+      steps.add(Step.open(new Actor(reader(), Mode.AUTO_COMMIT, ""), write));
+    }
+    Actor ads = new Actor(Client.ADS, Mode.AUTO_COMMIT, "");
+    for (Relation each : List.of(focus.table(), focus.partner())) {
+      steps.add(Step.open(ads, Ordinary.uniqueLookup(dice, each)));
+      Draft lookup = draft(100);
+      steps.add(
+          Step.open(
+              ads,
+              lookup.call(
+                  new Queries(lookup, new Use("a", each))
+                      .fill("SELECT a.n, a.w FROM <a> WHERE <key a>"),
+                  1)));
     }
   }
 
@@ -319,10 +350,16 @@ final class Scenes {
   }
 
   private Call contending() {
+    if (schema.ordinary && dice.percent(30)) {
+      return Ordinary.seeingLocks(dice, focus.table());
+    }
     return dice.percent(40) ? contendingWrite(50) : contendingRead(70);
   }
 
   private Call contendingRead(int lockingShare) {
+    if (schema.ordinary && dice.percent(15)) {
+      return Ordinary.seeingLocks(dice, focus.table());
+    }
     Draft draft = draft(100).onOneKey();
     Queries queries = new Queries(draft, new Use("a", contended(60)));
     return draft.call(dice.percent(lockingShare) ? queries.locking() : queries.lookup(), 1);
@@ -440,16 +477,7 @@ final class Scenes {
   }
 
   private String permittedRows() {
-    StringJoiner with = new StringJoiner(", ", "WITH RECURSIVE ", " ");
-    for (Relation table : schema.tables) {
-      with.add(
-          "%s AS (SELECT %s FROM public.%1$s WHERE %s)"
-              .formatted(table.name, Relation.names(table.columns), World.IS_PERMITTED));
-    }
-    schema.views.stream()
-        .filter(view -> !view.definition.isEmpty())
-        .forEach(view -> with.add(view.name + " AS (" + view.definition + ")"));
-    return with.toString();
+    return schema.onlyRowsWhere(World.IS_PERMITTED);
   }
 
   private Draft draft(int tameness) {

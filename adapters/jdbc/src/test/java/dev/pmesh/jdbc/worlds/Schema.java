@@ -79,11 +79,14 @@ final class Schema {
    */
   final boolean mirrored;
 
+  final boolean ordinary;
+
   private final Dice dice;
   private final Type instant;
   private final List<StringBuilder> scripts = List.of(new StringBuilder(), new StringBuilder());
 
-  Schema(Dice dice, boolean mirrored) {
+  Schema(Dice dice, boolean mirrored, boolean ordinary) {
+    this.ordinary = ordinary;
     this.dice = dice;
     this.mirrored = mirrored;
     instant = dice.percent(70) ? Type.TIMESTAMP : Type.TIMESTAMPTZ;
@@ -100,7 +103,7 @@ final class Schema {
     Type usual = dice.from(usualKeys);
     for (int i = 0; i < TABLES; i++) {
       usual = dice.percent(25) ? dice.from(usualKeys) : usual;
-      table(new Relation("t" + i), mirrored ? dice.from(INTEGERS) : keyType(usual));
+      table(new Relation("t" + i), mirrored || ordinary ? dice.from(INTEGERS) : keyType(usual));
     }
     for (int i = dice.below(6); i > 0; i--) {
       Relation view = new Relation("v" + views.size());
@@ -124,6 +127,20 @@ final class Schema {
       }
     }
     return table;
+  }
+
+  /** A WITH clause that shows plain SQL only some rows. */
+  String onlyRowsWhere(String condition) {
+    StringJoiner with = new StringJoiner(", ", "WITH RECURSIVE ", " ");
+    for (Relation table : tables) {
+      with.add(
+          "%s AS (SELECT %s FROM public.%1$s WHERE %s)"
+              .formatted(table.name, Relation.names(table.columns), condition));
+    }
+    views.stream()
+        .filter(view -> !view.definition.isEmpty())
+        .forEach(view -> with.add(view.name + " AS (" + view.definition + ")"));
+    return with.toString();
   }
 
   /** A value that tells the worlds apart, by its length too. */
@@ -199,7 +216,7 @@ final class Schema {
   private void table(Relation table, Type keyType) {
     List<String> parts = new ArrayList<>();
     boolean first = tables.isEmpty();
-    boolean generatedKey = !mirrored && keyType == Type.INT4 && dice.percent(30);
+    boolean generatedKey = !mirrored && !ordinary && keyType == Type.INT4 && dice.percent(30);
     table.columns.add(new Column("k", keyType, false, generatedKey));
     parts.add("k " + keyType.sql + (generatedKey ? " GENERATED ALWAYS AS (n) STORED" : ""));
     table.columns.add(Column.open("n", Type.INT4));
@@ -228,9 +245,21 @@ final class Schema {
       parts.add(generatedColumn(table, "g"));
     }
     String key = key(table);
-    add(table, "CREATE TABLE " + table.name + " (" + String.join(", ", parts) + key + ")");
+    boolean partitioned = ordinary && dice.percent(20);
+    add(
+        table,
+        "CREATE TABLE "
+            + table.name
+            + " ("
+            + String.join(", ", parts)
+            + key
+            + ")"
+            + (partitioned ? Ordinary.partitions(table) : ""));
     rows(table);
-    for (int i = mirrored ? 0 : dice.below(3); i > 0; i--) {
+    if (ordinary) {
+      Ordinary.features(dice, table, partner(table), partitioned).forEach(each -> add(table, each));
+    }
+    for (int i = mirrored || ordinary ? 0 : dice.below(3); i > 0; i--) {
       add(table, feature(table));
     }
     tables.add(table);

@@ -27,7 +27,7 @@ import java.util.TreeMap;
  * both.
  */
 final class Worlds implements AutoCloseable {
-  private static final String POLICY =
+  static final String POLICY =
       Fixtures.CATEGORIES
           + """
           pure_functions: [twice]

@@ -38,6 +38,7 @@ public final class Outline {
   boolean advancesSequence;
   boolean locking;
   boolean skipsLocked;
+  boolean advisory;
   boolean regroupsRows;
 
   /**
@@ -115,6 +116,10 @@ public final class Outline {
 
   public boolean locking() {
     return locking;
+  }
+
+  public boolean advisory() {
+    return advisory;
   }
 
   public boolean skipsLocked() {

@@ -9,6 +9,7 @@ import dev.pmesh.sql.syntax.Sketch.Place;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Writes the outline of whatever is not one of the fixed {@link Phrases}. */
@@ -25,6 +26,10 @@ final class Outliner {
 
   /** Keywords that can name a function, though not a column. */
   private static final Set<String> CALLABLE = Vocabulary.words("left right like overlaps");
+
+  private static final Pattern ADVISORY =
+      Pattern.compile(
+          "pg_(try_)?advisory_(xact_lock|lock|unlock)(_shared)?|pg_advisory_unlock_all");
 
   private final Sketch sketch;
   private final Tokens tokens;
@@ -112,7 +117,7 @@ final class Outliner {
         && WRITES.contains(tokens.get(at + 1).text())) {
       throw UntraceableException.unsupported(
           upper(at + 1) + " inside WITH",
-          "run it as a statement of its own, with RETURNING, in the same transaction");
+          "only the outermost WITH of a query or a write may have one");
     }
     sketch.open(sketch.place() == Place.GROUP_BY ? Place.GROUP_BY : Place.QUERY, ")");
     // Calcite takes "((" for the start of a join and then rejects ORDER BY. An unused CTE, under a
@@ -311,8 +316,13 @@ final class Outliner {
       if (inCatalog && name.equals(Vocabulary.NEXTVAL)) {
         sequence(tokens.inside(open));
         inside = tokens.partner(open);
+      } else if (inCatalog && ADVISORY.matcher(name).matches()) {
+        sketch.outline.advisory = true;
+        sketch.outline.skipsLocked |= !name.matches("pg_advisory_(xact_)?lock.*|.*_all");
+        // No other statement may stand in for this one, and so take the lock twice.
+        sketch.outline.regroupsRows = true;
       } else if (!inCatalog
-          || !(Vocabulary.FUNCTIONS.contains(name) || readsLockTimeout(name, inside))) {
+          || !(Vocabulary.FUNCTIONS.contains(name) || readsTimeout(name, inside))) {
         // Nothing says that a pure function is not an aggregate, or gives one row.
         sketch.outline.regroupsRows = true;
         sketch.outline.summaries.set(at, !inCatalog || !Vocabulary.SET_FUNCTIONS.contains(name));
@@ -330,11 +340,11 @@ final class Outliner {
     sketch.write(opening + (padded ? sketch.leaf(Role.OPAQUE, open) + " +" : ""), inside, false);
   }
 
-  /** The one setting that a statement may change, and so read. */
-  private boolean readsLockTimeout(String function, int argument) {
+  /** The only settings that a statement may change, and so read. */
+  private boolean readsTimeout(String function, int argument) {
     return function.equals("current_setting")
         && tokens.get(argument).isText()
-        && tokens.get(argument).text().equals("'lock_timeout'")
+        && Vocabulary.TIMEOUTS.contains(tokens.get(argument).text().replace("'", ""))
         && (tokens.is(argument + 1, ",") || tokens.is(argument + 1, ")"));
   }
 

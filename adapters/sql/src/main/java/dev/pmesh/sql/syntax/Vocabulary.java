@@ -41,7 +41,10 @@ public final class Vocabulary {
           jsonb_object_agg lag last_value lead max min mode nth_value ntile percent_rank
           percentile_cont percentile_disc rank regr_avgx regr_avgy regr_count regr_intercept
           regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_number stddev stddev_pop stddev_samp
-          range_agg range_intersect_agg string_agg sum var_pop var_samp variance
+          range_agg range_intersect_agg string_agg sum var_pop var_samp variance any_value xmlagg
+          json_agg_strict jsonb_agg_strict json_object_agg_strict jsonb_object_agg_strict
+          json_object_agg_unique jsonb_object_agg_unique json_object_agg_unique_strict
+          jsonb_object_agg_unique_strict
           """);
 
   /** None of these reads a table, a file or a setting, or leaves anything behind. */
@@ -81,6 +84,17 @@ public final class Vocabulary {
           ts_rank_cd tsvector_to_array abbrev broadcast family hostmask inet_merge
           inet_same_family netmask set_masklen area box center circle diameter height isclosed
           isopen line lseg npoints point polygon radius width uuidv4 uuidv7
+          array_reverse array_sample array_shuffle array_sort bound_box bpchar bytea casefold
+          cash_words cidr convert crc32 crc32c date_add date_subtract diagonal enum_first enum_last
+          enum_range erf erfc gamma icu_unicode_version is_normalized ishorizontal isparallel isperp
+          isvertical jsonb_path_exists_tz jsonb_path_match_tz jsonb_path_query_array_tz
+          jsonb_path_query_first_tz json_populate_record jsonb_populate_record
+          jsonb_populate_record_valid lgamma macaddr macaddr8 macaddr8_set7bit money name normalize
+          pclose popen querytree random_normal slope timeofday timetz to_ascii to_bin to_oct ts_lexize
+          tsquery_phrase unicode_assigned unicode_version uuid_extract_timestamp
+          uuid_extract_version varbit xml_is_well_formed xml_is_well_formed_content
+          xml_is_well_formed_document xmlcomment xmltext xpath xpath_exists pg_size_bytes
+          pg_size_pretty
           """);
 
   /** As harmless, but each gives any number of rows. */
@@ -90,11 +104,12 @@ public final class Vocabulary {
           generate_series generate_subscripts json_array_elements json_array_elements_text json_each
           json_each_text json_object_keys jsonb_array_elements jsonb_array_elements_text jsonb_each
           jsonb_each_text jsonb_object_keys jsonb_path_query regexp_matches regexp_split_to_table
-          json_to_recordset jsonb_to_recordset string_to_table unnest
+          json_to_recordset jsonb_to_recordset string_to_table unnest json_populate_recordset
+          jsonb_populate_recordset jsonb_path_query_tz ts_debug ts_parse ts_token_type
           """);
 
   /** The symbols of the built-in operators, which are the only ones on the search path. */
-  static final Set<String> OPERATORS =
+  public static final Set<String> OPERATORS =
       words(
           """
           !! != !~ !~* !~~ !~~* # ## #- #> #>> % & && &< &<| &> * *< *<= *<> *= *> *>= + - -> ->> -|-
@@ -104,6 +119,9 @@ public final class Vocabulary {
 
   /** It moves a sequence, whose values carry no label. */
   public static final String NEXTVAL = "nextval";
+
+  public static final Set<String> TIMEOUTS =
+      words("lock_timeout statement_timeout idle_in_transaction_session_timeout");
 
   private Vocabulary() {}
 

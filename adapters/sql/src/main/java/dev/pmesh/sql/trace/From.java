@@ -250,6 +250,12 @@ final class From {
       use.enclose(true);
     }
     outline.template().replace(name.span(), use::print);
+    int after = name.span().to();
+    outline
+        .template()
+        .append(
+            written == null ? after - 1 : outline.template().tokens().skip(after, "as"),
+            use::printEnd);
     return Input.table(alias, Queries.renamed(relation.columnNames(), given), use);
   }
 

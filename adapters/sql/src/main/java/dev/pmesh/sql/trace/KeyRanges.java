@@ -1,9 +1,11 @@
 package dev.pmesh.sql.trace;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.Longs;
@@ -16,6 +18,7 @@ import dev.pmesh.sql.KeyRange.OneOf;
 import dev.pmesh.sql.KeyRange.Parameter;
 import dev.pmesh.sql.KeyRange.Values;
 import dev.pmesh.sql.KeyType;
+import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.syntax.TypeName;
@@ -172,6 +175,30 @@ final class KeyRanges {
       parameters.addAll(limit.parameters);
     }
     return bounds.isEmpty() ? null : new KeyRange(bounds, parameters);
+  }
+
+  ListMultimap<TableUse, Scan.Tie> ties() {
+    ListMultimap<TableUse, Scan.Tie> ties = ArrayListMultimap.create();
+    follows.forEach(
+        (leader, own) ->
+            ties.put(
+                own.use(),
+                new Scan.Tie(own.column().name(), leader.use().index, leader.column().name())));
+    return ties;
+  }
+
+  /** The limit of each column that has one. */
+  Map<String, KeyRange> limitsOf(TableUse use) {
+    Map<String, KeyRange> own = new HashMap<>();
+    for (Column column : limits.isEmpty() ? List.<Column>of() : use.table.columns()) {
+      Limit limit = limits.get(new Origin(use, column));
+      if (limit != null) {
+        own.put(
+            column.name(),
+            new KeyRange(List.of(new Bound(column.name(), limit.values)), limit.parameters));
+      }
+    }
+    return Map.copyOf(own);
   }
 
   /** Whether equalities tie the whole key of every table to that of the first. */

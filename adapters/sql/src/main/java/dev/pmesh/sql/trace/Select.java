@@ -101,6 +101,11 @@ final class Select {
     return columns;
   }
 
+  /** Whether a table is an item of its own FROM clause. */
+  boolean reads(TableUse use) {
+    return scope.names.holds(use);
+  }
+
   /** The table's column that a result column is, if any. */
   Field.@Nullable Origin origin(int index) {
     Field field = listed.get(index);

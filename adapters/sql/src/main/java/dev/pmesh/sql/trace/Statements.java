@@ -1,6 +1,7 @@
 package dev.pmesh.sql.trace;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ListMultimap;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Catalog;
@@ -20,6 +21,8 @@ import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -91,7 +94,8 @@ public final class Statements {
       throw tokens.errorAt(0);
     }
     return switch (tokens.get(0).text()) {
-      case "select", "values", "table", "(", "with", "insert", "update", "delete" -> data();
+      case "select", "values", "table", "(", "with", "insert", "update", "delete", "merge" ->
+          data();
       case "create" -> createTableAs();
       case "explain" -> explain();
       case "begin", "start" -> transaction(Kind.BEGIN);
@@ -101,17 +105,20 @@ public final class Statements {
         int at = tokens.skip(tokens.skip(1, "work"), "transaction");
         yield tokens.is(at, "to") ? savepoint(at + 1) : transaction(Kind.ROLLBACK);
       }
-      case "set" -> setting();
+      case "set", "reset" -> setting();
       default -> throw refused(0, 1);
     };
   }
 
   private Kind data() {
     int start = tokens.afterWith();
-    if (tokens.is(start, "merge")) {
-      throw refused(start, start + 1);
+    Compound compound = new Compound(queries);
+    if (compound.isOne()) {
+      outputs = compound.bind();
+      return Kind.COMPOUND;
     }
-    if (!tokens.is(start, "insert") && !tokens.is(start, "update") && !tokens.is(start, "delete")) {
+    Kind kind = Writes.kindAt(tokens, start);
+    if (kind == null) {
       query(printed);
       return Kind.SELECT;
     }
@@ -121,9 +128,8 @@ public final class Statements {
           queries.define(
               (SqlWith) outline.parse("", new Span(0, start), "SELECT 1").query(), scope);
     }
-    Writes writes = new Writes(queries, scope);
-    Kind kind = Kind.valueOf(Ascii.toUpperCase(tokens.get(start).text()));
-    pendingWrite = writes.bind(kind, start + 1);
+    Writes writes = new Writes(queries, scope, tokens.size());
+    pendingWrite = writes.bind(start);
     outputs = writes.outputs();
     return kind;
   }
@@ -132,19 +138,21 @@ public final class Statements {
     Outline.Parsed parsed = outline.parse("", span, "");
     outputs = queries.bind(parsed.query(), Scope.empty());
     SqlNode body = parsed.query() instanceof SqlOrderBy ordered ? ordered.query : parsed.query();
-    extensible =
+    boolean plainRows =
         body instanceof SqlSelect select
             && select.getGroup() == null
             && select.getHaving() == null
-            && trace.queries() == 1
             && !outline.regroupsRows()
-            && trace.uses.stream().noneMatch(TableUse::enclosed)
             && !outputs.isEmpty()
             && parsed.selectListEnd() > 0;
+    extensible =
+        plainRows && trace.queries() == 1 && trace.uses.stream().noneMatch(TableUse::enclosed);
     if (extensible && parsed.query() instanceof SqlSelect unlimited) {
       conditions = Conditions.count(unlimited.getWhere());
     }
-    if (extensible) {
+    if (plainRows) {
+      Select outermost = Objects.requireNonNull(queries.lastSelect);
+      trace.uses.forEach(use -> use.outermost = outermost.reads(use));
       template.append(
           parsed.selectListEnd() - 1,
           (rewrite, out) -> rewrite.appended().forEach(column -> out.add(", ").add(column)));
@@ -241,11 +249,16 @@ public final class Statements {
     }
   }
 
-  /** Hibernate sends this for a lock with a timeout. */
   private Kind setting() {
-    if (tokens.size() != 5
-        || !tokens.is(1, "local", "lock_timeout", "=")
-        || tokens.get(4).type() != Token.Type.NUMBER) {
+    int name = tokens.is(1, "local") ? 2 : tokens.skip(1, "session");
+    Token value = tokens.get(name + 2);
+    boolean plain =
+        tokens.is(0, "reset")
+            ? tokens.size() == 2
+            : tokens.size() == name + 3
+                && (tokens.is(name + 1, "=") || tokens.is(name + 1, "to"))
+                && (value.type() == Token.Type.NUMBER || value.isText() || value.is("default"));
+    if (!plain || !Vocabulary.TIMEOUTS.contains(tokens.get(name).text())) {
       throw refusedSetting();
     }
     return Kind.SETTING;
@@ -289,11 +302,19 @@ public final class Statements {
       template.shareParameters();
     }
     List<Scan> scans = new ArrayList<>();
+    ListMultimap<TableUse, Scan.Tie> ties = trace.ranges.ties();
     Set<Omissions.Feed> whole = trace.omissions.settle();
     for (TableUse use : trace.uses) {
       boolean omissible =
           !whole.contains(use.feed) && (!trace.locking() || use.isFilteredInWhere());
-      scans.add(use.finish(kind == Kind.EXPLAIN ? null : trace.ranges.of(use), omissible));
+      scans.add(
+          kind == Kind.EXPLAIN
+              ? use.finish(null, omissible, Map.of(), List.of())
+              : use.finish(
+                  trace.ranges.of(use),
+                  omissible,
+                  trace.ranges.limitsOf(use),
+                  List.copyOf(ties.get(use))));
     }
     boolean keyJoined =
         extensible && trace.innerJoinsOfTables() && trace.ranges.joinedOnKeys(trace.uses);
@@ -306,11 +327,13 @@ public final class Statements {
         List.copyOf(trace.views),
         trace.pureFunctions(),
         write,
+        List.copyOf(trace.changes),
         created,
         List.copyOf(outputs),
         tokens.parameterCount(),
         trace.locking(),
         trace.skipsLocked(),
+        trace.advisory(),
         tokens.mayReadTheClock(),
         extensible,
         keyJoined,

@@ -16,6 +16,7 @@ import dev.pmesh.sql.syntax.Template;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -26,10 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class TableUse {
   final Relation table;
   final String alias;
-  private final int index;
+  final int index;
   final boolean target;
   final Omissions.Feed feed = new Omissions.Feed();
   private final Map<String, Set<Clause>> columns = new LinkedHashMap<>();
+  boolean outermost;
   private boolean enclosed;
   private boolean positional;
   private boolean filteredInWhere;
@@ -100,10 +102,25 @@ final class TableUse {
     return filteredInWhere;
   }
 
-  Scan finish(@Nullable KeyRange range, boolean omissible) {
+  Scan finish(
+      @Nullable KeyRange range,
+      boolean omissible,
+      Map<String, KeyRange> limits,
+      List<Scan.Tie> ties) {
     Map<String, Set<Clause>> uses =
         ImmutableMap.copyOf(Maps.transformValues(columns, Sets::immutableEnumSet));
-    scan = new Scan(index, table, alias, uses, range, target, omissible);
+    scan =
+        new Scan(
+            index,
+            table,
+            alias,
+            uses,
+            range,
+            target,
+            omissible,
+            limits,
+            ties,
+            outermost && !enclosed);
     return scan;
   }
 
@@ -123,18 +140,41 @@ final class TableUse {
     return Objects.requireNonNull(scan);
   }
 
+  /** Prints what follows the alias. A join keeps the table's key known, as no subquery would. */
+  void printEnd(Rewrite rewrite, Sql.Builder out) {
+    Rewrite.Screen screen = rewrite.screen(scan());
+    if (screen != null && !isSubquery(rewrite)) {
+      join(screen, out);
+      out.add(")");
+    }
+  }
+
+  private void join(Rewrite.Screen screen, Sql.Builder out) {
+    out.add(" JOIN (SELECT) pmesh_screen_" + index + " ON ").add(screen.condition());
+  }
+
   /** Prints the item of the FROM clause, without an alias. */
   void print(Rewrite rewrite, Sql.Builder out) {
     Sql filter = filter(rewrite);
+    Rewrite.Screen screen = rewrite.screen(scan());
     if (!isSubquery(rewrite)) {
-      out.add(table.sqlName());
+      out.add(screen == null ? "" : "(").add(table.sqlName());
       return;
     }
     // In the table's order, on which the order of a natural join's columns depends.
     Collection<String> shown =
-        table.columnNames().stream().filter(c -> positional || columns.containsKey(c)).toList();
+        table.columnNames().stream()
+            .filter(
+                c ->
+                    positional
+                        || columns.containsKey(c)
+                        || (screen != null && screen.column().equals(c)))
+            .toList();
     out.add("(SELECT ").add(shown.stream().map(Sql::quote).collect(Collectors.joining(", ")));
     out.add(" FROM " + table.sqlName() + " AS " + alias);
+    if (screen != null) {
+      join(screen, out);
+    }
     if (filter != null) {
       // OFFSET keeps the planner from running the statement's own expressions on rows that the
       // filter rejects, where an error would reveal them. The range keeps the index in use.

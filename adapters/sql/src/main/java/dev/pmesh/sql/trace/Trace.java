@@ -1,6 +1,7 @@
 package dev.pmesh.sql.trace;
 
 import dev.pmesh.sql.Catalog;
+import dev.pmesh.sql.Change;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.UntraceableException;
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
 final class Trace {
   final List<TableUse> uses = new ArrayList<>();
   final Set<Relation> views = new LinkedHashSet<>();
+  final List<Change> changes = new ArrayList<>();
   final KeyRanges ranges = new KeyRanges();
   final Omissions omissions = new Omissions();
 
@@ -127,6 +129,10 @@ final class Trace {
 
   boolean locking() {
     return outlines.stream().anyMatch(Outline::locking);
+  }
+
+  boolean advisory() {
+    return outlines.stream().anyMatch(Outline::advisory);
   }
 
   boolean skipsLocked() {

@@ -1,6 +1,8 @@
 package dev.pmesh.sql.trace;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.Change;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Scan.Clause;
@@ -11,16 +13,19 @@ import dev.pmesh.sql.Write.OnConflict;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Tokens;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds INSERT, UPDATE and DELETE. Calcite knows none of ON CONFLICT, RETURNING, UPDATE FROM and
@@ -33,6 +38,7 @@ final class Writes {
   private final Template template;
   private final Tokens tokens;
   private final Scope outer;
+  private final int last;
   private final ColumnValues values;
   private final Set<String> written = new LinkedHashSet<>();
   private final Map<String, Sql> newKey = new HashMap<>();
@@ -43,7 +49,9 @@ final class Writes {
   private boolean conflictFilter;
   private List<String> outputs = List.of();
 
-  Writes(Queries queries, Scope outer) {
+  /** Takes the token after the statement. */
+  Writes(Queries queries, Scope outer, int last) {
+    this.last = last;
     this.queries = queries;
     this.template = queries.outline.template();
     this.tokens = template.tokens();
@@ -51,13 +59,19 @@ final class Writes {
     this.values = new ColumnValues(tokens);
   }
 
-  /**
-   * Binds the statement, whose keyword is just before {@code from}. Ask once its ranges are
-   * settled.
-   */
-  Supplier<Write> bind(Kind kind, int from) {
-    int end = tokens.find(new Span(from, tokens.size()), "returning");
+  /** Binds the statement, whose keyword is at {@code verb}. Ask once its ranges are settled. */
+  Supplier<Write> bind(int verb) {
+    Kind kind = Objects.requireNonNull(kindAt(tokens, verb));
+    int from = verb + 1;
+    int end = tokens.find(new Span(from, last), "returning");
     return kind == Kind.INSERT ? insert(tokens.expect(from, "into"), end) : change(kind, from, end);
+  }
+
+  /** Null unless one of the three starts there. */
+  static @Nullable Kind kindAt(Tokens tokens, int at) {
+    return tokens.is(at, "insert")
+        ? Kind.INSERT
+        : tokens.is(at, "update") ? Kind.UPDATE : tokens.is(at, "delete") ? Kind.DELETE : null;
   }
 
   List<String> outputs() {
@@ -81,6 +95,8 @@ final class Writes {
       assignments(target, use, new Span(tokens.expect(target.end(), "set"), others), scope);
     } else if (others != target.end()) {
       throw tokens.errorAt(target.end());
+    } else {
+      queries.trace.changes.add(new Change(target.table(), Kind.DELETE, List.of()));
     }
     if (tokens.is(where, "where", "current", "of")) {
       throw UntraceableException.unsupported("WHERE CURRENT OF");
@@ -116,10 +132,11 @@ final class Writes {
     int conflict = tokens.find(new Span(target.end(), end), "on", "conflict");
     InsertedRows rows = InsertedRows.bind(queries, outer, target, conflict, values);
     written.addAll(rows.columns());
+    queries.trace.changes.add(new Change(target.table(), Kind.INSERT, rows.columns()));
     TableUse inserted = new TableUse(-1, target.table(), target.alias(), false);
     rows.limitKeys(queries, target, inserted);
     Scope scope = outer;
-    if (conflict < tokens.size()) {
+    if (conflict < last) {
       // ON CONFLICT and RETURNING both read the table.
       TableUse use = queries.trace.use(target.table(), target.alias(), true);
       scope = outer.with(namespace(target, use));
@@ -140,8 +157,7 @@ final class Writes {
       }
     }
     boolean returning = returning(end, scope);
-    boolean flat =
-        rows.single() && isFlat(1) && !tokens.hasParameter(new Span(conflict, tokens.size()));
+    boolean flat = rows.single() && isFlat(1) && !tokens.hasParameter(new Span(conflict, last));
     // A given key stays free if its row meets another in some other index.
     boolean mayMiss = rows.guessable() && onConflict != OnConflict.FAIL && !onKey;
     return () ->
@@ -236,10 +252,11 @@ final class Writes {
     return OnConflict.DO_UPDATE;
   }
 
-  private void assignments(Target target, TableUse use, Span span, Scope scope) {
+  void assignments(Target target, TableUse use, Span span, Scope scope) {
     if (span.isEmpty()) {
       throw tokens.errorAt(span.from());
     }
+    List<String> assigned = new ArrayList<>();
     for (Span assignment : tokens.split(span)) {
       int at = assignment.from();
       List<String> columns;
@@ -262,13 +279,15 @@ final class Writes {
       }
       Span value = new Span(tokens.expect(equals, "="), assignment.to());
       queries.expressions.bind(expression(value), scope, Clause.SET);
-      written.addAll(columns);
+      assigned.addAll(columns);
       columns.forEach(column -> values.add(column, value));
       if (!Collections.disjoint(columns, target.table().primaryKey())) {
         changesKey = true;
         computesKey |= equals != at + 1 || !noteNewKey(target, columns.get(0), value);
       }
     }
+    written.addAll(assigned);
+    queries.trace.changes.add(new Change(target.table(), Kind.UPDATE, List.copyOf(assigned)));
     template.append(
         span.to() - 1,
         (rewrite, out) ->
@@ -334,15 +353,15 @@ final class Writes {
         });
   }
 
-  private boolean returning(int at, Scope scope) {
-    boolean own = at < tokens.size();
+  @CanIgnoreReturnValue
+  boolean returning(int at, Scope scope) {
+    boolean own = at < last;
     if (own) {
       queries.trace.ranges.targetRewritten();
-      outputs =
-          new Select(queries, scope).list(list(new Span(at + 1, tokens.size())), Clause.RETURNING);
+      outputs = new Select(queries, scope).list(list(new Span(at + 1, last)), Clause.RETURNING);
     }
     template.append(
-        tokens.size() - 1,
+        last - 1,
         (rewrite, out) -> {
           List<Sql> extra = rewrite.appended();
           out.add(extra.isEmpty() ? "" : own ? ", " : " RETURNING ").join(", ", extra);
@@ -350,11 +369,11 @@ final class Writes {
     return own;
   }
 
-  private static Namespace namespace(Target target, TableUse use) {
+  static Namespace namespace(Target target, TableUse use) {
     return new Namespace().add(Input.table(target.alias(), target.table().columnNames(), use));
   }
 
-  private SqlNode expression(Span span) {
+  SqlNode expression(Span span) {
     List<SqlNode> items = list(span);
     if (items.size() != 1) {
       throw tokens.errorAt(tokens.find(span, ","));
@@ -367,7 +386,7 @@ final class Writes {
   }
 
   /** Any clause that the caller does not bind leaves its names unbound, and so is refused. */
-  private SqlSelect parse(String before, Span span) {
+  SqlSelect parse(String before, Span span) {
     if (queries.outline.parse(before, span, "").query() instanceof SqlSelect select) {
       return select;
     }

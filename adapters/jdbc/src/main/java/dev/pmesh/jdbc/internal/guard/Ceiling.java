@@ -5,8 +5,10 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.policy.Verdict;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +38,25 @@ final class Ceiling {
     this.least = plan.held(policy, sources.all());
     Label label = least;
     for (Label part : highWater.parts()) {
-      label = allows(label.join(part)) ? label.join(part) : label;
+      Label more = Whose.nobodys(policy, label.join(part));
+      label = allows(more) ? more : label;
     }
     boolean readable =
         plan.isBlind()
             || (!plan.table().isInDoubt()
+                && !policy.consent().screen(List.of(service)).isNeeded()
                 && Clearance.isWhole(plan.table().floor(), sources, plan.target()));
     this.most = readable && allows(label) ? label : null;
     String early = plan.isBlind() || sources.sourced().get(plan.target()) ? ",*" : "";
     this.text =
-        needless ? "" : StoredLabel.text(label) + ",-," + StoredLabel.text(Label.PUBLIC) + early;
+        needless
+            ? ""
+            : StoredLabel.text(label)
+                + ",-,"
+                + StoredLabel.text(Label.PUBLIC)
+                + ","
+                + StoredLabel.text(Label.PUBLIC.about(Subjects.UNKNOWN))
+                + early;
   }
 
   Policy policy() {
@@ -61,7 +72,8 @@ final class Ceiling {
     if (needless) {
       return allows(written) && table.check(least.join(written)) == Verdict.ALLOW ? written : null;
     }
-    return most != null && most.covers(written) ? most : null;
+    Label whole = most == null ? null : most.join(written);
+    return whole != null && Whose.nobodys(policy, whole).equals(most) ? whole : null;
   }
 
   /** As {@code pmesh.settled} takes it. */

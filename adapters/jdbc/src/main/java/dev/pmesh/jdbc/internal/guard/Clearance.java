@@ -25,6 +25,8 @@ final class Clearance {
   private final RowLabels rows;
   private final Label[] labels;
   private Label label = Label.PUBLIC;
+  private Attribution attribution;
+  private long checkedEdition = -1;
   private long checkedVersion = -1;
   private long countedVersion = -1;
   private boolean current;
@@ -34,6 +36,7 @@ final class Clearance {
     this.readers = readers;
     this.footprint = footprint;
     this.rows = rows;
+    this.attribution = readers.attribution();
     this.labels = new Label[footprint.inputs().size() + 1];
   }
 
@@ -88,12 +91,25 @@ final class Clearance {
     return due;
   }
 
+  /** Delivers it again, now that its rows have said whose they are. */
+  void attribute(Attribution members) throws SQLException {
+    attribution = members;
+    checkedEdition = -1;
+    deliver();
+  }
+
+  /** The label of one input, or after the last one that of the views. Check first. */
+  Label part(int input) {
+    return labels[input];
+  }
+
   /** Checks without delivering, and gives the result's label. */
   Label check(Zone zone) throws SQLException {
     Policy policy = readers.gate().policy();
-    if (policy.version() != checkedVersion) {
+    if (policy.edition() != checkedEdition) {
       judge(policy, footprint.sources(policy), zone);
       checkedVersion = policy.version();
+      checkedEdition = policy.edition();
       joined = null;
     }
     return label;
@@ -106,11 +122,12 @@ final class Clearance {
     Label all = sources.views();
     for (int i = 0; i < footprint.inputs().size(); i++) {
       Label part = sources.fixed().get(i).join(rows.get(i).label());
+      Input input = footprint.inputs().get(i);
       if (!isWhole(rows.get(i), sources, i)
-          || footprint.inputs().get(i).store().under(policy).check(part) != Verdict.ALLOW) {
+          || input.store().under(policy).check(Whose.nobodys(policy, part)) != Verdict.ALLOW) {
         return false;
       }
-      all = all.join(part);
+      all = all.join(sources.about(input.table(), attribution, part));
     }
     return readers.allow(policy, all);
   }
@@ -136,9 +153,11 @@ final class Clearance {
         }
         labels[i] = labels[i].join(observed);
       }
-      if (input.store().under(policy).check(labels[i]) != Verdict.ALLOW) {
-        gate.check(labels[i], input.store(), table, zone.id());
+      Label held = Whose.nobodys(policy, labels[i]);
+      if (input.store().under(policy).check(held) != Verdict.ALLOW) {
+        gate.check(held, input.store(), table, zone.id());
       }
+      labels[i] = sources.about(input.table(), attribution, labels[i]);
     }
     labels[inputs.size()] = sources.views();
     label = inputs.size() == 1 ? labels[0].join(labels[1]) : Label.joinAll(Arrays.asList(labels));
@@ -159,7 +178,7 @@ final class Clearance {
   private void requireNoDoubt(Table table, Sources sources, int input) {
     if (table.isInDoubt()
         && !(isWhole(table.doubt(), sources, input)
-            && labels[input].covers(table.doubt().label()))) {
+            && labels[input].withoutSubjects().covers(table.doubt().label().withoutSubjects()))) {
       throw readers.refuse(
           Reason.IN_DOUBT,
           "rows of " + table.name() + " wait for an operator: see 'pmesh sql vouch'");

@@ -65,7 +65,9 @@ final class Combination {
                 .allMatch(v -> v.text().equals("?") || v.parameters().isEmpty())
             && plan.analysis().parameterCount() > 0
             // Whether a unique value is free depends on the order in which rows change.
-            && !(plan.updates() && plan.table().mayClashIn(plan.write().columns()))
+            && !(plan.updates()
+                && plan.table()
+                    .mayClashIn(plan.isTriggered() ? table.columnNames() : plan.write().columns()))
             && !plan.wastesSequence()
             // A foreign key is checked at the end of a statement, and would find later entries.
             && !plan.table().neighbours().contains(List.of(table.schema(), table.name()));

@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.LockLabels;
 import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
@@ -34,6 +35,7 @@ final class Conflicts {
   /** The tables in which rows got keys on a snapshot that may be old. */
   private final Set<Table> keyed = new HashSet<>();
 
+  private boolean advisory;
   private boolean serializableByDefault;
   private boolean begunSerializable;
   private boolean repeatableByDefault;
@@ -58,6 +60,7 @@ final class Conflicts {
   void forget() {
     begunSerializable = false;
     begunRepeatable = false;
+    advisory = false;
     keyed.clear();
     if (!columns.isEmpty() || !views.isEmpty()) {
       columns.clear();
@@ -70,6 +73,11 @@ final class Conflicts {
   void expect(Runner runner, Plans plans, Plan plan, Parameters parameters) throws SQLException {
     // A statement with an unclassified column ends here, and so has no part in a later conflict.
     plan.footprint().sources(session.readers().gate().policy());
+    if (plan.analysis().advisory()
+        && session.transaction().isRelayed()
+        && plan.analysis().mayUse("advisory_lock")) {
+      throw Facade.unsupported("an advisory lock that outlasts the engine's transaction");
+    }
     if (!session.transaction().isAbsent()) {
       remember(plan);
     }
@@ -82,9 +90,10 @@ final class Conflicts {
     labelHeldLocks(plans, plan);
     // The high-water label covers a write that reads no other row.
     boolean covered = plan instanceof WritePlan write && write.isRowLocal();
-    if (!covered
-        && plan.analysis().kind() != Kind.EXPLAIN
-        && (plan.analysis().locking() || isSerializable())) {
+    if (plan.analysis().advisory()
+        || (!covered
+            && plan.analysis().kind() != Kind.EXPLAIN
+            && (plan.analysis().locking() || isSerializable()))) {
       labelLocks(runner, plans, plan, parameters);
     }
   }
@@ -96,7 +105,9 @@ final class Conflicts {
    */
   void labelHeldLocks(Plans plans, Plan plan) throws SQLException {
     Set<Table> held = isSerializable() ? columns.keySet() : locked;
-    if (!held.isEmpty() && !session.isOnStandby() && !session.transaction().isUntouched()) {
+    if ((advisory || !held.isEmpty())
+        && !session.isOnStandby()
+        && !session.transaction().isUntouched()) {
       Label label = session.readers().gate().zone().label();
       // A conflict carries the high-water label too, which a write raises to all that it reads.
       Table written = plan instanceof WritePlan write ? write.table() : null;
@@ -104,6 +115,7 @@ final class Conflicts {
           plans,
           held.stream().filter(t -> t != written && !t.highWater().covers(label)).toList(),
           label);
+      raiseIds(plans, advisory ? List.of(LockLabels.ADVISORY) : List.of(), label);
     }
   }
 
@@ -170,14 +182,17 @@ final class Conflicts {
     Footprint footprint = new Footprint(inputs, List.copyOf(views), plans.schema());
     Access access = session.beside();
     RowLabels rows = new RowLabels(footprint).addList(access.run(footprint.probe().text()).get(0));
-    Clearance clearance = new Clearance(session.readers(), footprint, rows);
-    StoredLabel others = plans.locks().read(access, gate.policy(), columns.keySet(), locked);
+    // It quotes no row, and so is no member's.
+    Clearance clearance =
+        new Clearance(session.readers().about(Attribution.NOBODY), footprint, rows);
+    StoredLabel others =
+        plans.locks().read(access, access, gate.policy(), columns.keySet(), locked, advisory);
     if (others.damaged()) {
       throw new SQLException("the label of a lock is damaged", "XX001");
     }
     // Not checked against the tables, which do not hold what those who lock them know.
     Zone zone = gate.zone();
-    Label label = clearance.check(zone).join(others.label());
+    Label label = clearance.check(zone).join(Whose.nobodys(gate.policy(), others.label()));
     for (Target reader : session.readers().targets()) {
       if (reader.under(gate.policy()).check(label) != Verdict.ALLOW) {
         gate.check(label, reader, footprint.origin(), zone.id(), clearance.parts());
@@ -189,14 +204,15 @@ final class Conflicts {
   }
 
   private void remember(Plan plan) {
-    for (Input input : plan.footprint().inputs()) {
+    advisory |= plan.analysis().advisory();
+    for (Input input : plan.reach().inputs()) {
       columns.computeIfAbsent(input.table(), table -> new HashSet<>()).addAll(input.columns());
       if (plan.analysis().locking()) {
         locked.add(input.table());
       }
     }
     views.addAll(plan.footprint().views());
-    if (plan instanceof WritePlan write) {
+    for (Input write : plan.written()) {
       columns.computeIfAbsent(write.table(), table -> new HashSet<>());
       locked.add(write.table());
     }
@@ -210,7 +226,7 @@ final class Conflicts {
     Label label =
         session.readers().gate().zone().label().join(session.checkAhead(plans, footprint));
     // One table's own rows are under its high-water label, which a conflict carries anyway.
-    if (tables.size() > 1) {
+    if (tables.size() > (plan.analysis().advisory() ? 0 : 1)) {
       RowLabels rows = session.transaction().ownWrites(footprint);
       rows.addList(runner.probe(footprint, parameters));
       for (int i = 0; i < footprint.inputs().size(); i++) {
@@ -218,10 +234,17 @@ final class Conflicts {
       }
     }
     raise(plans, tables, label);
+    raiseIds(plans, plan.analysis().advisory() ? List.of(LockLabels.ADVISORY) : List.of(), label);
   }
 
-  private void raise(Plans plans, List<Table> tables, Label label) throws SQLException {
-    List<Table> below = plans.locks().below(tables, label);
+  /** Raises the lock labels of some tables. Views have none. */
+  void raise(Plans plans, List<Table> tables, Label label) throws SQLException {
+    raiseIds(plans, tables.stream().map(Table::id).filter(id -> id > 0).toList(), label);
+  }
+
+  private void raiseIds(Plans plans, List<Integer> ids, Label lockers) throws SQLException {
+    Label label = lockers.withoutSubjects();
+    List<Integer> below = ids.isEmpty() ? ids : plans.locks().below(ids, label);
     if (!below.isEmpty()) {
       plans.locks().raise(session.beside(), session.database(), below, label);
     }

@@ -219,7 +219,7 @@ final class Decision {
     for (int i = 0; i < written.size(); i++) {
       Written rows = written.get(i);
       Label label = deciding(i, known, hasFailed);
-      if (!rows.covered.covers(label)) {
+      if (!rows.covered.anonymous().covers(label.anonymous())) {
         owe(rows, label, debts);
       }
     }

@@ -42,7 +42,18 @@ final class Ending {
 
   /** No sooner, since it ends the stamp that the transaction's other statements carry. */
   void raiseFloorAtCommit(Table table, Label label) {
-    floors.merge(table, label, Label::join);
+    floors.merge(table, label.anonymous(), Label::join);
+  }
+
+  /** What the transaction's own reads of a table must carry until then. */
+  Label floorOf(Table table) {
+    Label label = Label.PUBLIC;
+    if (!floors.isEmpty()) {
+      for (Map.Entry<Table, Label> floor : floors.entrySet()) {
+        label = floor.getKey().id() == table.id() ? label.join(floor.getValue()) : label;
+      }
+    }
+    return label;
   }
 
   void commit(String statement) throws SQLException {

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.UntraceableException;
 import java.sql.SQLException;
@@ -76,7 +77,8 @@ record Errors(Session session, Plans plans) {
       // The detail gives the row's place on disk, which counts writes that were undone.
       shown = new SQLException(sent.getMessage(), state);
     }
-    boolean mayHaveWaited = plan == null || plan instanceof WritePlan || plan.analysis().locking();
+    boolean mayHaveWaited =
+        plan == null || plan.writes() || plan.analysis().locking() || plan.analysis().advisory();
     deliver(state, plan, isConflict(state) || (state.equals(CUT_SHORT) && mayHaveWaited));
     if (DUPLICATE.contains(state)) {
       session.access().run(Transaction.CONFIRM);
@@ -102,8 +104,7 @@ record Errors(Session session, Plans plans) {
       Access access = session.access();
       Footprint footprint = footprint(access, plan, state);
       String labels = access.run(footprint.probe().text()).get(0);
-      new Clearance(session.readers(), footprint, new RowLabels(footprint).addList(labels))
-          .deliver();
+      new Clearance(readers(state), footprint, new RowLabels(footprint).addList(labels)).deliver();
     } catch (SQLException unlabelled) {
       // What was cancelled must not run again.
       if (Stop.of(unlabelled) == Stop.STALE && !state.equals(CUT_SHORT)) {
@@ -123,6 +124,17 @@ record Errors(Session session, Plans plans) {
     }
   }
 
+  /** A broken constraint quotes only the statement's own rows, and a timeout none. */
+  private Readers readers(String state) {
+    Readers readers = session.readers();
+    return readers.about(
+        state.startsWith("23")
+            ? new Attribution(
+                readers.attribution().known(),
+                FOREIGN_KEY.contains(state) ? Subjects.NOBODY : Subjects.UNKNOWN)
+            : state.equals(CUT_SHORT) ? Attribution.NOBODY : Attribution.UNKNOWN);
+  }
+
   private Footprint footprint(Access access, @Nullable Plan plan, String state)
       throws SQLException {
     List<Input> inputs = new ArrayList<>();
@@ -130,15 +142,17 @@ record Errors(Session session, Plans plans) {
     Collection<Input> written = plan == null ? session.transaction().tables() : List.of();
     if (plan != null) {
       views = plan.footprint().views();
-      for (Input read : plan.footprint().inputs()) {
+      for (Input read : plan.reach().inputs()) {
         inputs.add(new Input(read.table(), read.store(), read.columns(), null, true));
       }
-      written = plan instanceof WritePlan write ? List.of(write.whole()) : written;
+      written = plan.written();
     }
     // A broken constraint shows the whole row, and a foreign key tells of the other table. The
     // table's own expressions run on the whole row too, with the values that an update left alone.
+    Ripples ripples = plan == null ? null : plan.ripples();
     boolean computed =
-        plan instanceof WritePlan write && write.updates() && write.table().computes();
+        (plan instanceof WritePlan write && write.updates() && write.table().computes())
+            || (ripples != null && ripples.written().stream().anyMatch(t -> t.table().computes()));
     boolean ofWholeRow = computed || OF_WHOLE_ROW.stream().anyMatch(state::startsWith);
     for (Input table : ofWholeRow ? written : List.<Input>of()) {
       inputs.add(table);

@@ -5,16 +5,22 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,22 +50,42 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
    * @param sourced for each input, whether its table has a source
    * @param views the label of the views that are read through
    * @param columns the label of the columns that are read
-   * @param all the join of these
+   * @param all the join of these. Under a policy that asks for consent, the last two are nobody's.
+   * @param whose under such a policy, the columns that name members
+   * @param impersonal and the tables that hold no member's data
    */
-  record Sources(List<Label> fixed, List<Boolean> sourced, Label views, Label columns, Label all) {}
+  record Sources(
+      List<Label> fixed,
+      List<Boolean> sourced,
+      Label views,
+      Label columns,
+      Label all,
+      Map<Table, Whose> whose,
+      Set<Table> impersonal) {
+
+    /** An input's label, with the members that the policy and the statement give it. */
+    Label about(Table table, Attribution attribution, Label stored) {
+      if (whose.isEmpty() && impersonal.isEmpty()) {
+        return stored;
+      }
+      return impersonal.contains(table)
+          ? stored.about(Subjects.NOBODY)
+          : whose.containsKey(table) ? stored.about(attribution.of(table)) : stored;
+    }
+  }
 
   /** For a probe that is sent to the primary. */
   Footprint(List<Input> inputs, List<Table> views, Schema schema) {
     this(
         inputs,
         views,
-        null,
-        schema.fingerprints().check(schema.stamp(), relations(inputs, views, null)));
+        relations(inputs, views),
+        schema.fingerprints().check(schema.stamp(), relations(inputs, views)));
   }
 
-  Footprint(List<Input> inputs, List<Table> views, @Nullable Table written, String check) {
+  Footprint(List<Input> inputs, List<Table> views, List<Table> relations, String check) {
     this.check = check;
-    this.relations = relations(inputs, views, written);
+    this.relations = relations;
     this.inputs = List.copyOf(inputs);
     this.views = List.copyOf(views);
     List<String> names = inputs.stream().map(input -> input.table().name()).distinct().toList();
@@ -103,16 +129,13 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     return check;
   }
 
-  /** Its tables and views, and the table that is written. */
+  /** Its tables and views, and all that it writes or sets off. */
   List<Table> relations() {
     return relations;
   }
 
-  static List<Table> relations(List<Input> inputs, List<Table> views, @Nullable Table written) {
-    return Stream.concat(
-            Stream.concat(inputs.stream().map(Input::table), views.stream()),
-            Stream.ofNullable(written))
-        .toList();
+  static List<Table> relations(List<Input> inputs, List<Table> views) {
+    return Stream.concat(inputs.stream().map(Input::table), views.stream()).toList();
   }
 
   /** An expression that lists one label for each input, as {@link RowLabels} reads it. */
@@ -219,6 +242,24 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
       ofViews = ofViews.join(view.source(policy).orElse(Label.PUBLIC));
       ofViews = ofViews.join(view.source(policy, view.relation().columnNames()));
     }
-    return new Sources(fixed, sourced, ofViews, columns, Label.joinAll(fixed).join(ofViews));
+    Map<Table, Whose> whose = new HashMap<>();
+    Set<Table> impersonal = new HashSet<>();
+    for (Table table : policy.consent().isUsed() ? relations : List.<Table>of()) {
+      Whose column = Whose.of(policy, table);
+      if (column != null) {
+        whose.put(table, column);
+      } else if (policy.consent().subject(table.qualifiedName()).orElse("").equals(Consent.NONE)) {
+        impersonal.add(table);
+      }
+    }
+    // A view's data is that of the members in its tables.
+    return new Sources(
+        fixed,
+        sourced,
+        inputs.isEmpty() ? ofViews : Whose.nobodys(policy, ofViews),
+        Whose.nobodys(policy, columns),
+        Whose.nobodys(policy, Label.joinAll(fixed).join(ofViews)),
+        Map.copyOf(whose),
+        Set.copyOf(impersonal));
   }
 }

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.internal.store.Queries.Work;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.sql.Blob;
@@ -34,7 +35,8 @@ final class Getters {
       int mostColumns,
       @Nullable VisibleSchema printer,
       long mostRows,
-      long enoughBytes)
+      long enoughBytes,
+      Work<Boolean> wanted)
       throws SQLException {
     int width = Math.min(mostColumns, rows.getMetaData().getColumnCount());
     // Of any other type, the driver gives the bytes of the text.
@@ -47,6 +49,8 @@ final class Getters {
     while (chunk.size() < mostRows && bytes < enoughBytes) {
       if (!rows.next()) {
         return new RelayedRows.Chunk(chunk, bytes, true);
+      } else if (!wanted.run()) {
+        continue;
       }
       byte[] @Nullable [] row = new byte[width][];
       for (int i = 0; i < width; i++) {

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Subjects;
 
 /** Who gives a value to a column still holds it, so a write raises its zone by that source. */
 final class GivenValues {
@@ -10,9 +11,18 @@ final class GivenValues {
   private String origin = "";
 
   /** Call before a write. */
-  void note(Table table, Label ofValues) {
-    sources = sources.join(ofValues);
+  void note(Readers statement, Table table, Label ofValues) {
+    sources = sources.join(attributed(statement, table, ofValues));
     origin = table.name();
+  }
+
+  /** A zone that knows whose data it holds has these values from them. Else they are the rows'. */
+  static Label attributed(Readers statement, Table table, Label ofValues) {
+    if (!statement.gate().policy().consent().isUsed() || ofValues.equals(Label.PUBLIC)) {
+      return ofValues;
+    }
+    boolean knows = !statement.gate().zone().label().subjects().equals(Subjects.NOBODY);
+    return ofValues.about(knows ? Subjects.NOBODY : statement.attribution().of(table));
   }
 
   /** Those of the statement that is running. */

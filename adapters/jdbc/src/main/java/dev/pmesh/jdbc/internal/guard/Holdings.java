@@ -20,11 +20,15 @@ import java.util.Set;
 final class Holdings {
   private final Set<Row> rows = new HashSet<>();
 
-  private record Row(Input table, Label label) {}
+  private record Row(Input table, Label label) {
+    Label held(Policy policy) {
+      return Whose.nobodys(policy, table.held(policy, label));
+    }
+  }
 
   /** Blocks the write unless the table may hold a row with this label. */
   void add(Gate gate, Input table, Label label) {
-    Row row = new Row(table, label);
+    Row row = new Row(table, label.anonymous());
     check(gate, row);
     rows.add(row);
   }
@@ -38,7 +42,7 @@ final class Holdings {
   Set<Map.Entry<Target, Label>> transfers(Gate gate) {
     Set<Map.Entry<Target, Label>> transfers = new HashSet<>();
     for (Row row : rows) {
-      transfers.add(Map.entry(row.table.store(), row.table.held(gate.policy(), row.label)));
+      transfers.add(Map.entry(row.table.store(), row.held(gate.policy())));
     }
     return transfers;
   }
@@ -50,10 +54,10 @@ final class Holdings {
   private static void check(Gate gate, Row row) {
     Policy policy = gate.policy();
     Destination table = row.table.store().under(policy);
-    if (!table.carrier() && table.check(row.table.held(policy, row.label)) != Verdict.ALLOW) {
+    if (!table.carrier() && table.check(row.held(policy)) != Verdict.ALLOW) {
       String zone = Zone.find().map(Zone::id).orElse("");
       String writer = gate.self().name();
-      Label held = row.table.held(policy, row.label);
+      Label held = row.held(policy);
       gate.check(
           held, row.table.store(), writer, zone, List.of(new AuditEvent.Entry(writer, held)));
     }

@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -24,6 +26,12 @@ record Input(
     Collection<String> columns,
     @Nullable KeyRange range,
     boolean probed) {
+
+  /** The same with more columns. */
+  Input with(Collection<String> more) {
+    return new Input(
+        table, store, ImmutableSet.copyOf(Iterables.concat(columns, more)), range, probed);
+  }
 
   /** The query for the table's rows in range, as {@code r}, from its FROM on. */
   Sql rows() {
@@ -74,7 +82,8 @@ record Input(
   /** Whether a row of the table may have some label, maybe only observed. Nothing is audited. */
   boolean mayHold(Policy policy, Label row) {
     Destination destination = store.under(policy);
-    return destination.carrier() || destination.letsThrough(held(policy, row));
+    return destination.carrier()
+        || destination.letsThrough(Whose.nobodys(policy, held(policy, row)));
   }
 
   /** A query for the labels of the tombstones in range. */

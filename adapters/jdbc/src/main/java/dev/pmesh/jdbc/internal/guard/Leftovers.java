@@ -35,7 +35,10 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
    */
   void expect(Label label) throws SQLException {
     if (chooses() && plan.updates() && !hasOneSubject()) {
-      session.database().choices().raise(session.beside(), plans.schema(), plan.table(), label);
+      session
+          .database()
+          .choices()
+          .raise(session.beside(), plans.schema(), plan.table(), label.anonymous());
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param count the rows that it changed, or -1 for a query
  */
 record Outcome(@Nullable Rows rows, long count, @Nullable SQLWarning warning) {
-  record Rows(ResultSet physical, Plan plan, Clearance clearance) {}
+  record Rows(ResultSet physical, Plan plan, Clearance clearance, @Nullable RowMembers members) {}
 
   static Outcome count(long count) {
     return new Outcome(null, count, null);
@@ -18,7 +20,21 @@ record Outcome(@Nullable Rows rows, long count, @Nullable SQLWarning warning) {
 
   static Outcome of(Plan plan, ResultSet rows, Clearance clearance, long count) {
     boolean none = plan instanceof WritePlan write && !write.write().returning();
-    return new Outcome(none ? null : new Rows(rows, plan, clearance), count, null);
+    return new Outcome(none ? null : new Rows(rows, plan, clearance, null), count, null);
+  }
+
+  /** For a write whose rows are all fetched. */
+  static Outcome counted(Plan plan, ResultSet rows, Clearance clearance) throws SQLException {
+    rows.last();
+    int count = rows.getRow();
+    rows.beforeFirst();
+    return of(plan, rows, clearance, count);
+  }
+
+  /** A query's, whose rows are dropped if one of their members withdraws before they are read. */
+  Outcome watching(RowMembers members) {
+    Rows all = Objects.requireNonNull(rows);
+    return new Outcome(new Rows(all.physical, all.plan, all.clearance, members), count, warning);
   }
 
   /** With no more of a write's rows than a limit, which is none if it is 0. */
@@ -27,7 +43,7 @@ record Outcome(@Nullable Rows rows, long count, @Nullable SQLWarning warning) {
       return this;
     }
     ResultSet first = new FirstRows(rows.physical, maxRows).as(ResultSet.class);
-    return new Outcome(new Rows(first, rows.plan, rows.clearance), count, warning);
+    return new Outcome(new Rows(first, rows.plan, rows.clearance, null), count, warning);
   }
 
   Outcome warning(String text) {

@@ -72,6 +72,14 @@ final class Parameters {
     return new Parameters(values.clone());
   }
 
+  /** A copy with one more value, which is the guard's. */
+  Parameters withOwn(int number, long[] keys) {
+    Value[] more = Arrays.copyOf(values, Math.max(number, values.length));
+    Binder binder = (statement, position) -> statement.setObject(position, keys);
+    more[number - 1] = new Value(binder, null, keys, false, null, null, null, null, Label.PUBLIC);
+    return new Parameters(more);
+  }
+
   void clear() {
     Arrays.fill(values, null);
   }

@@ -131,8 +131,8 @@ final class PermittedRows {
         throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();
       }
       if (Clearance.isWhole(row, sources, index)
-          && store.check(held) == Verdict.ALLOW
-          && session.readers().allow(policy, admitted.join(row.label()))) {
+          && store.check(Whose.nobodys(policy, held)) == Verdict.ALLOW
+          && session.readers().allow(policy, Whose.nobodys(policy, admitted.join(row.label())))) {
         permitted.add(kinds.getString(1));
         admitted = admitted.join(row.label());
         labels.add(index, row);
@@ -212,12 +212,13 @@ final class PermittedRows {
 
   /** The absence of a row that would be left out anyway tells nothing. */
   private boolean wasHidden(Label row) {
-    return policy.knows(row) && !session.readers().allow(policy, sources.all().join(row));
+    return policy.knows(row)
+        && !session.readers().allow(policy, Whose.nobodys(policy, sources.all().join(row)));
   }
 
   private AuditEvent omission(Input input, Label omitted, long count) {
     Destination reader = session.readers().last().under(policy);
-    Label all = admitted.join(omitted);
+    Label all = Whose.nobodys(policy, admitted.join(omitted));
     return new AuditEvent(
         AuditEvent.Kind.OMISSION,
         omitted,

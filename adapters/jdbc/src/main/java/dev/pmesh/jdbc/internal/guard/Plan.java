@@ -2,15 +2,34 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement, analysed and ready to run. */
-sealed interface Plan permits ReadPlan, WritePlan, Untraced.Result {
+sealed interface Plan permits ReadPlan, WritePlan, CompoundPlan, Untraced.Result {
   Analysis analysis();
 
   Footprint footprint();
 
   default boolean writes() {
     return this instanceof WritePlan;
+  }
+
+  /** Null unless it writes, or has triggers read, more than its own text says. */
+  default @Nullable Ripples ripples() {
+    return null;
+  }
+
+  /** With all that its triggers and cascades read. */
+  default Footprint reach() {
+    Ripples ripples = ripples();
+    return ripples == null ? footprint() : ripples.footprint();
+  }
+
+  /** All of each table that it may write. */
+  default List<Input> written() {
+    Ripples ripples = ripples();
+    return ripples == null ? List.of() : ripples.written();
   }
 
   /** Whether its result is the same whatever the tables hold. */
@@ -30,6 +49,7 @@ sealed interface Plan permits ReadPlan, WritePlan, Untraced.Result {
     Analysis.Kind kind = analysis().kind();
     return footprint().inputs().isEmpty()
         && footprint().views().isEmpty()
+        && !analysis().advisory()
         && (kind == Analysis.Kind.SELECT || kind == Analysis.Kind.SCHEMA_QUERY);
   }
 }

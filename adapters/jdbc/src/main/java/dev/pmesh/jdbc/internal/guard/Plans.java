@@ -2,10 +2,12 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Origin;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Call;
+import dev.pmesh.jdbc.internal.store.Effects;
 import dev.pmesh.jdbc.internal.store.LockLabels;
 import dev.pmesh.jdbc.internal.store.Recent;
 import dev.pmesh.jdbc.internal.store.Schema;
@@ -14,6 +16,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
+import dev.pmesh.sql.Change;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
@@ -28,9 +31,11 @@ import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +63,8 @@ final class Plans {
           .<String, Entry>weigher(
               (sql, plan) -> BYTES_PER_PLAN + BYTES_PER_CHARACTER * Math.min(sql.length(), 1 << 24))
           .build();
+
+  private final Map<Plan, Map<ScreenedForm, Plan>> screened = new MapMaker().weakKeys().makeMap();
 
   private final Recent<String, Entry> recent =
       new Recent<>(plans::getIfPresent, (sql, plan) -> sql.length() <= SHORT);
@@ -136,10 +143,10 @@ final class Plans {
   /** Tells of each table and view that it meets, also if it then fails. */
   Plan analyze(String sql, Access access, Consumer<Table> met) throws SQLException {
     Analysis analysis;
+    Analyzer analyzer =
+        new Analyzer(new Lookups(schema, access, met), name -> gate.policy().isPure(name));
     try {
-      analysis =
-          new Analyzer(new Lookups(schema, access, met), name -> gate.policy().isPure(name))
-              .analyze(sql);
+      analysis = analyzer.analyze(sql);
     } catch (Lookups.Failed e) {
       throw e.cause;
     } catch (UntraceableException e) {
@@ -149,14 +156,26 @@ final class Plans {
       }
       analysis = SchemaQueries.admit(query.get(), access);
     }
-    if (analysis.skipsLocked()) {
-      // Its result shows which rows others have locked, and a lock has no label.
-      throw UntraceableException.unsupported(
-          "SKIP LOCKED", "wait for the lock, use NOWAIT, or give each worker its own keys");
+    Effects effects = new Effects(schema, access, analyzer, met);
+    try {
+      for (Change change : analysis.changes()) {
+        effects.follow(change, analysis.write() != null);
+      }
+    } catch (Lookups.Failed e) {
+      throw e.cause;
     }
-    if (sql.startsWith(UNKEYED)) {
+    // A probe would miss the labels of rows that have gone or changed behind the statement's back.
+    Set<String> read = analysis.tables();
+    if (sql.startsWith(UNKEYED)
+        || effects.written().keySet().stream().anyMatch(t -> read.contains(t.name()))) {
       analysis = analysis.withoutRanges();
     }
+    Entry entry = plan(analysis, effects, access);
+    plans.put(sql, entry);
+    return use(sql, entry);
+  }
+
+  private Entry plan(Analysis analysis, Effects effects, Access access) throws SQLException {
     List<Input> inputs = new ArrayList<>();
     int target = -1;
     for (Scan scan : analysis.scans()) {
@@ -164,28 +183,57 @@ final class Plans {
       target = scan.target() ? inputs.size() : target;
       inputs.add(input(table(access, scan.table()), scan.columns(), scan.range(), probed));
     }
-    List<Table> views = new ArrayList<>();
+    for (Effects.Source source : effects.early()) {
+      if (!source.anyRow() && target >= 0 && source.table() == inputs.get(target).table()) {
+        inputs.set(target, inputs.get(target).with(source.columns()));
+      } else if (source.anyRow() || !source.columns().isEmpty()) {
+        inputs.add(input(source));
+      }
+    }
+    List<Table> views = new ArrayList<>(effects.views());
     for (Relation view : analysis.views()) {
       views.add(table(access, view));
     }
     Write write = analysis.write();
     Input whole = write == null ? null : whole(access, write.table());
     Table written = whole == null ? null : whole.table();
-    List<Call> calls = calls(analysis, inputs, views, written, access);
+    List<Call> calls = calls(analysis, effects, inputs, views, written, access);
     requirePure(access, calls);
-    boolean ownCode = schema.runsOwnCode(calls) || (written != null && written.hasOwnTypes());
-    String check =
-        schema
-            .fingerprints()
-            .check(stamp, Footprint.relations(inputs, views, written), written, ownCode);
-    Footprint footprint = new Footprint(inputs, views, written, check);
-    Plan plan =
-        whole == null
-            ? new ReadPlan(analysis, footprint)
-            : new WritePlan(analysis, footprint, whole, target);
-    Entry entry = new Entry(plan, calls);
-    plans.put(sql, entry);
-    return use(sql, entry);
+    Set<Table> changed = new LinkedHashSet<>(effects.written().keySet());
+    Optional.ofNullable(written).ifPresent(changed::add);
+    Set<Table> relations = new LinkedHashSet<>(Footprint.relations(inputs, views));
+    relations.addAll(changed);
+    effects.all().forEach(source -> relations.add(source.table()));
+    boolean ownCode =
+        schema.runsOwnCode(calls)
+            || effects.runsTriggers()
+            || changed.stream().anyMatch(Table::hasOwnTypes);
+    String check = schema.fingerprints().check(stamp, relations, !changed.isEmpty(), ownCode);
+    Footprint footprint = new Footprint(inputs, views, List.copyOf(relations), check);
+    Plan plan;
+    if (analysis.kind() == Analysis.Kind.COMPOUND) {
+      Ripples ripples = new Ripples(this, access, analysis, footprint, effects);
+      plan = new CompoundPlan(analysis, footprint, ripples, analysis.render(Rewrite.NONE));
+    } else if (whole != null) {
+      Ripples ripples =
+          effects.isConfined() ? null : new Ripples(this, access, analysis, footprint, effects);
+      plan = new WritePlan(analysis, footprint, whole, target, effects.runsTriggers(), ripples);
+    } else {
+      plan = new ReadPlan(analysis, footprint);
+    }
+    return new Entry(plan, calls);
+  }
+
+  /** A plan in another form, which is kept for as long as that is. */
+  Plan screened(Plan plan, ScreenedForm form) {
+    Map<ScreenedForm, Plan> forms =
+        screened.computeIfAbsent(plan, first -> new ConcurrentHashMap<>());
+    Plan known = forms.get(form);
+    if (known == null) {
+      known = form.of(plan);
+      forms.put(form, known);
+    }
+    return known;
   }
 
   /** Only the server knows all of its grammar. */
@@ -203,6 +251,7 @@ final class Plans {
 
   private List<Call> calls(
       Analysis analysis,
+      Effects effects,
       List<Input> inputs,
       List<Table> views,
       @Nullable Table written,
@@ -212,6 +261,7 @@ final class Plans {
       return List.of();
     }
     Set<Call> calls = new LinkedHashSet<>(schema.dependencies().ofDatabase(access));
+    calls.addAll(effects.calls());
     inputs.forEach(input -> calls.addAll(input.table().calls(input.columns())));
     views.forEach(view -> calls.addAll(view.calls(List.of())));
     if (written != null) {
@@ -227,6 +277,10 @@ final class Plans {
   /** All rows and columns of a table. */
   Input whole(Access access, Relation relation) throws SQLException {
     return input(table(access, relation), relation.columnNames(), null, true);
+  }
+
+  Input input(Effects.Source source) {
+    return input(source.table(), source.columns(), null, source.anyRow());
   }
 
   private Input input(

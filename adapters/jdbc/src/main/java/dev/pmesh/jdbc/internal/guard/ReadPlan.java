@@ -28,6 +28,7 @@ final class ReadPlan implements Plan {
   private final Supplier<Sql> thenHighWater;
 
   private final @Nullable Lookup lookup;
+  private final @Nullable UniqueLookup unique;
   private final Supplier<FullRanges> full = Suppliers.memoize(() -> new FullRanges(this));
   private final Supplier<SmallResult> small = Suppliers.memoize(() -> new SmallResult(this));
   private final boolean ranged;
@@ -49,6 +50,7 @@ final class ReadPlan implements Plan {
     this.thenHighWater =
         Suppliers.memoize(() -> Sql.concat(bare(), "; ", footprint.highWaterProbe()));
     this.lookup = Lookup.of(analysis, footprint);
+    this.unique = UniqueLookup.of(analysis, footprint);
     this.ranged = footprint.inputs().stream().anyMatch(input -> input.range() != null);
     boolean keyed =
         analysis.keyJoined() && analysis.scans().stream().allMatch(ReadPlan::hasCountableKeys);
@@ -86,6 +88,10 @@ final class ReadPlan implements Plan {
   /** Null unless it is a {@link Lookup}. */
   @Nullable Lookup lookup() {
     return lookup;
+  }
+
+  @Nullable UniqueLookup unique() {
+    return unique;
   }
 
   FullRanges full() {

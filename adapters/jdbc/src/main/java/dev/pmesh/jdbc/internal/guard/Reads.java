@@ -17,7 +17,28 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
 
   Outcome run() throws SQLException {
     Lookup lookup = plan.lookup();
-    return lookup != null ? lookUp(lookup) : query();
+    if (lookup != null) {
+      return lookUp(lookup);
+    }
+    UniqueLookup unique = plan.unique();
+    return unique != null && unique.holdsFor(parameters, runner.typesStrings())
+        ? lookUp(unique)
+        : query();
+  }
+
+  private Outcome lookUp(UniqueLookup unique) throws SQLException {
+    Footprint footprint = plan.footprint();
+    ResultSet rows = runner.run(unique.sql(), parameters).getResultSet();
+    RowLabels labels = new RowLabels(footprint);
+    // A snapshot from before the index was made may have several.
+    return delivered(
+        rows,
+        labels.addAll(0, rows, plan.width() + 1) == 1
+            ? labels
+            : session
+                .transaction()
+                .ownWrites(footprint)
+                .addList(runner.probe(footprint, parameters)));
   }
 
   private Outcome lookUp(Lookup lookup) throws SQLException {

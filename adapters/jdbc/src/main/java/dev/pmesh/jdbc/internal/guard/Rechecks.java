@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -16,6 +17,18 @@ final class Rechecks {
 
   /** Runs such an update in a transaction. If false, a row broke a constraint and none changed. */
   static boolean pass(Runner runner, Table table, Runner.Update update) throws SQLException {
+    if (!table.setsOff()) {
+      return passQuietly(runner, table, update);
+    }
+    // See pmesh.muting.
+    runner.runOwn(Sql.of("SET LOCAL pmesh.relabelling = on"));
+    boolean passed = passQuietly(runner, table, update);
+    runner.runOwn(Sql.of("SET LOCAL pmesh.relabelling = off"));
+    return passed;
+  }
+
+  private static boolean passQuietly(Runner runner, Table table, Runner.Update update)
+      throws SQLException {
     if (!table.computes() && table.neighbours().isEmpty()) {
       update.run();
       return true;

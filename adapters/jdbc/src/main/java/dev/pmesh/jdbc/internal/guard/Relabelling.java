@@ -251,7 +251,7 @@ record Relabelling(Session session, List<Debt> debts) {
           .computeIfAbsent(
               new Rise(
                   table,
-                  debt.label(),
+                  debt.label().anonymous(),
                   debt.extent() == Extent.TABLE || debt.extent() == Extent.ANY_ROW),
               rise -> new StringJoiner(",", "[", "]"))
           .add(debt.keys());

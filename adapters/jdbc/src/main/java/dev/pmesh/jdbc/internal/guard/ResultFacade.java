@@ -9,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,14 @@ final class ResultFacade extends Facade {
           "isFirst",
           "isLast",
           "getRow" -> {
-        return move(method, arguments);
+        Object moved = move(method, arguments);
+        while (rows.members() != null && lands(name, moved) && !consents()) {
+          if (!name.equals("next") && !name.equals("previous")) {
+            throw withdrawn();
+          }
+          moved = move(method, arguments);
+        }
+        return moved;
       }
       case "close" -> {
         physical.close();
@@ -123,6 +131,9 @@ final class ResultFacade extends Facade {
         int column = column(arguments[0]);
         if (author != null && rows.clearance().deliverAgain()) {
           author.passResult(session.readers().gate());
+          if (rows.members() != null && !consents()) {
+            throw withdrawn();
+          }
         }
         Object value = Getters.get(physical, column, method, arguments);
         return aboutTheSchema
@@ -146,7 +157,8 @@ final class ResultFacade extends Facade {
                 width,
                 aboutTheSchema ? session.visibleSchema() : null,
                 (Long) arguments[0],
-                (Long) arguments[1]);
+                (Long) arguments[1],
+                rows.members() == null ? () -> true : this::stillConsents);
       } else {
         moved = forward(physical, method, arguments);
       }
@@ -165,6 +177,25 @@ final class ResultFacade extends Facade {
     }
     undelivered = null;
     return moved;
+  }
+
+  private static boolean lands(String move, @Nullable Object moved) {
+    return Boolean.TRUE.equals(moved) && !move.startsWith("is");
+  }
+
+  private SQLException withdrawn() throws SQLException {
+    physical.close();
+    return new SQLException("a member has withdrawn consent: run the query again", "40001");
+  }
+
+  private boolean consents() throws SQLException {
+    return Objects.requireNonNull(rows.members()).consent(session.readers());
+  }
+
+  /** For a row that may have been waited for, past the lease under which the choices were known. */
+  private boolean stillConsents() throws SQLException {
+    deliver();
+    return consents();
   }
 
   private void deliver() throws SQLException {

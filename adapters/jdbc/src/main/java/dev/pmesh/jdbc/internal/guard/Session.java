@@ -62,6 +62,11 @@ final class Session {
     readers = Readers.of(gate, destination);
   }
 
+  /** Says whose rows the statement that is about to run has to do with. */
+  void attribute(Attribution members) {
+    readers = readers.about(members);
+  }
+
   void setPermittedRowsOnly(boolean only) {
     permittedRowsOnly = only;
   }
@@ -74,6 +79,9 @@ final class Session {
   void workFor(Runner caller) {
     runner = caller;
     kind = null;
+    if (!readers.attribution().known().isEmpty()) {
+      attribute(Attribution.UNKNOWN);
+    }
   }
 
   Runner runner() {
@@ -212,7 +220,7 @@ final class Session {
               }
               case BEGIN, SAVEPOINT -> control((ReadPlan) plan);
               case SETTING -> {
-                transaction.noteSetting(gate.zone().label());
+                transaction.noteSetting(((ReadPlan) plan).bare().text().startsWith("set local"));
                 yield control((ReadPlan) plan);
               }
               default -> {
@@ -246,12 +254,18 @@ final class Session {
               plan = plan(plans, Plans.UNKEYED + sql);
             }
           }
-          if (!(plan instanceof WritePlan write) || !write.isSelfLabelled() || plan.width() > 0) {
+          if (!(plan instanceof WritePlan write)
+              || !write.isSelfLabelled()
+              || write.isAttended()
+              || plan.width() > 0) {
             return Optional.empty();
           }
           Zone zone = gate.zone();
           entries.forEach(entry -> entry.joinInto(zone, readers));
-          transaction.joinSettings();
+          transaction.joinSettings(plan);
+          if (gate.policy().consent().isUsed()) {
+            attribute(Attribution.pinned(gate.policy(), plan, entries));
+          }
           runner.unprepared = plan.analysis().readsClock();
           requirePrimary();
           database().requireCurrent(plans.schema());
@@ -331,7 +345,7 @@ final class Session {
 
   private Outcome touchData(Plans plans, Plan plan, Parameters parameters) throws SQLException {
     runner.unprepared = plan.analysis().readsClock();
-    transaction.joinSettings();
+    transaction.joinSettings(plan);
     if (needsNoZone(plan) && parameters.holdNoZonesData()) {
       awaitReplayIfIdle();
       ResultSet rows =
@@ -341,29 +355,58 @@ final class Session {
     }
     parameters.joinInto(gate.zone(), readers);
     database().requireCurrent(plans.schema());
-    if (plan instanceof WritePlan write) {
-      requirePrimary();
-      transaction.conflicts().expect(runner, plans, plan, parameters);
-      return new Writes(this, runner, plans, write).run(parameters);
+    if (!gate.policy().consent().isUsed()) {
+      return run(plans, plan, parameters);
     }
-    ReadPlan read = (ReadPlan) plan;
-    if (runner.fetchSize > 0 || permittedRowsOnly || !read.isKeyed()) {
-      gate.zone().join(checkAhead(plans, read.footprint()), read.footprint().origin());
+    return new Screening(this, plans, plan, parameters)
+        .run(permittedRowsOnly, (form, values) -> run(plans, form, values));
+  }
+
+  private Outcome run(Plans plans, Plan plan, Parameters parameters) throws SQLException {
+    return plan.analysis().skipsLocked()
+        ? new SeenLocks(this, plans, plan).around(() -> readOrWrite(plans, plan, parameters))
+        : readOrWrite(plans, plan, parameters);
+  }
+
+  private Outcome readOrWrite(Plans plans, Plan plan, Parameters parameters) throws SQLException {
+    if (plan instanceof ReadPlan read) {
+      return read(plans, read, parameters);
+    }
+    requirePrimary();
+    transaction.conflicts().expect(runner, plans, plan, parameters);
+    Ripples ripples = plan.ripples();
+    if (ripples == null) {
+      return write(plans, plan, parameters);
+    } else if (!plan.isBlind()) {
+      checkAhead(plans, plan.footprint());
+    }
+    return ripples.around(this, plans, parameters, () -> write(plans, plan, parameters));
+  }
+
+  private Outcome write(Plans plans, Plan plan, Parameters parameters) throws SQLException {
+    return plan instanceof WritePlan write
+        ? new Writes(this, runner, plans, write).run(parameters)
+        : ((CompoundPlan) plan).run(this, parameters);
+  }
+
+  private Outcome read(Plans plans, ReadPlan plan, Parameters parameters) throws SQLException {
+    if (runner.fetchSize > 0 || permittedRowsOnly || !plan.isKeyed()) {
+      gate.zone().join(checkAhead(plans, plan.footprint()), plan.footprint().origin());
     } else {
-      read.footprint().sources(gate.policy());
+      plan.footprint().sources(gate.policy());
     }
     awaitReplay(plans);
-    if (!guard.isStandby()) {
+    if (!guard.isStandby() || plan.analysis().advisory()) {
       transaction.conflicts().expect(runner, plans, plan, parameters);
     }
     if (plan.analysis().created() != null) {
       requirePrimary();
-      return new TableCreation(this, runner, plans, read, parameters).run();
+      return new TableCreation(this, runner, plans, plan, parameters).run();
     }
     Outcome outcome =
         permittedRowsOnly && plan.analysis().kind() == Kind.SELECT
-            ? new PermittedRows(this, runner, read, parameters).run()
-            : new Reads(this, runner, read, parameters).run();
+            ? new PermittedRows(this, runner, plan, parameters).run()
+            : new Reads(this, runner, plan, parameters).run();
     transaction.conflicts().labelHeldLocks(plans, plan);
     return outcome;
   }

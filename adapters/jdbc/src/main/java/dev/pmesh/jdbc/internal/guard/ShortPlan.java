@@ -45,6 +45,7 @@ final class ShortPlan {
     this.plan = plan;
     this.possible =
         plan.isSelfLabelled()
+            && !plan.isAttended()
             && plan.writesOneRow()
             && !plan.table().defers()
             && !plan.wastesSequence()

@@ -48,7 +48,9 @@ final class SmallResult {
                 .formatted(MOST_ROWS, ROW_BYTES));
     ResultSet rows = runner.query(bounded, false, parameters).getResultSet();
     boolean whole =
-        rows.last() && rows.getRow() < MOST_ROWS && rows.getRow() == rows.getInt(plan.width() + 1);
+        rows.last()
+            && rows.getRow() < MOST_ROWS
+            && rows.getRow() == rows.getInt(rows.getMetaData().getColumnCount());
     rows.beforeFirst();
     promising = whole;
     return whole ? rows : null;

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Verdict;
@@ -26,9 +27,7 @@ record TableCreation(
     }
     Relation created = Objects.requireNonNull(plan.analysis().created());
     Gate gate = session.readers().gate();
-    Target table =
-        gate.target(Qualifier.database(plans.schema().database()).name(created.displayName()))
-            .asStore();
+    Target table = store(session, plans, created);
     Clearance inputs = clearance(runner.probe(plan.footprint(), parameters));
     Label before = inputs.check(gate.zone());
     Label label = gate.send(table).join(before);
@@ -38,7 +37,7 @@ record TableCreation(
       gate.check(label, table, plan.footprint().origin(), gate.zone().id(), parts);
     }
     inputs.countInto(table);
-    String text = StoredLabel.text(label);
+    String text = StoredLabel.textOfCopy(label);
     return session
         .transaction()
         .atomically(
@@ -54,11 +53,18 @@ record TableCreation(
               String key =
                   Runner.text(
                       runner.run(adopt, parameters, created.sqlName(), text).getResultSet());
-              session.database().highWater(plans.schema()).raise(session.own(), Map.of(key, label));
+              HighWater highWater = session.database().highWater(plans.schema());
+              highWater.register(Map.of(key, label));
+              highWater.noteMeanings(session.own(), label.anonymous());
               session.transaction().created(table, label);
               after.deliver();
               return Outcome.count(both.count());
             });
+  }
+
+  static Target store(Session session, Plans plans, Relation created) {
+    String name = Qualifier.database(plans.schema().database()).name(created.displayName());
+    return session.readers().gate().target(name).asStore();
   }
 
   private Sql statement(Relation created) {

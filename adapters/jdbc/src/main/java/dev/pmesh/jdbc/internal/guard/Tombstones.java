@@ -80,7 +80,7 @@ public record Tombstones(Table table) {
     return "(g.tbl, g.slot, g.key) = (" + table.id() + ", " + place(alias).text() + " - 1)";
   }
 
-  private Sql bury(String alias, Sql own, Sql writer) {
+  Sql bury(String alias, Sql own, Sql writer) {
     return Sql.concat(
         "pmesh.bury(" + table.id() + ", ", place(alias), ", ", own, ", ", writer, ")");
   }

@@ -2,9 +2,11 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
+import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -161,13 +163,32 @@ final class Transaction {
     }
   }
 
-  /** Call before the caller changes a setting for the rest of the transaction. */
-  void noteSetting(Label setter) {
-    settings = settings.join(setter);
+  /**
+   * Call before the caller changes a setting. One that outlasts the transaction could keep no
+   * label.
+   */
+  void noteSetting(boolean local) throws SQLException {
+    if (local) {
+      settings = settings.join(session.readers().gate().zone().label());
+    } else if (Zone.find().filter(zone -> !zone.label().equals(Label.PUBLIC)).isPresent()) {
+      throw new SQLException("SET in a zone with a label cannot be traced: use SET LOCAL", "42000");
+    }
   }
 
-  /** Call before a statement, which another zone may run, and which can tell what was set. */
-  void joinSettings() {
+  /**
+   * Call before a statement, which another zone may run, and which can tell what was set, and what
+   * was written where no row has the label.
+   */
+  void joinSettings(Plan plan) {
+    for (int i = 0;
+        !labels.isEmpty() && !plan.isBlind() && i < plan.footprint().inputs().size();
+        i++) {
+      Table table = plan.footprint().inputs().get(i).table();
+      Label due = ending.floorOf(table);
+      if (!due.equals(Label.PUBLIC)) {
+        session.readers().gain(due, table.name());
+      }
+    }
     if (!settings.equals(Label.PUBLIC)) {
       session.readers().gate().zone().join(settings, "a transaction's setting");
     }
@@ -264,6 +285,7 @@ final class Transaction {
     for (int i = 0; !labels.isEmpty() && i < footprint.inputs().size(); i++) {
       Input input = footprint.inputs().get(i);
       Label written = labels.get(input.store());
+      own.add(i, new StoredLabel(ending.floorOf(input.table()), false, false));
       if (written != null && input.probed() && input.range() == null) {
         own.add(i, new StoredLabel(written, false, false));
       }

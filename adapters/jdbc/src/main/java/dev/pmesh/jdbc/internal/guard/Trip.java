@@ -5,6 +5,7 @@ import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.Write;
@@ -51,15 +52,19 @@ public final class Trip {
   }
 
   static @Nullable Trip of(
-      Readers readers,
+      Readers service,
       Database database,
       Database.Current current,
       Plan plan,
       List<@Nullable Object> values)
       throws SQLException {
-    Zone zone = readers.gate().zone();
-    Policy policy = readers.gate().policy();
+    Zone zone = service.gate().zone();
+    Policy policy = service.gate().policy();
     Parameters parameters = Parameters.of(values);
+    Readers readers =
+        policy.consent().isUsed()
+            ? service.about(Attribution.pinned(policy, plan, List.of(parameters)))
+            : service;
     if (values.size() != plan.analysis().parameterCount()
         || plan.analysis().readsClock()
         || !parameters.namedTypes().isEmpty()
@@ -81,8 +86,11 @@ public final class Trip {
               values,
               new Writing(write, zone, sent, given));
     }
-    Lookup lookup = ((ReadPlan) plan).lookup();
-    return lookup == null ? null : new Trip(readers, current, plan, lookup.sql(), values, null);
+    Lookup lookup = plan instanceof ReadPlan read ? read.lookup() : null;
+    // On a guarded connection, the row itself can say whose it is.
+    return lookup == null || readers.attribution().known().containsValue(Subjects.UNKNOWN)
+        ? null
+        : new Trip(readers, current, plan, lookup.sql(), values, null);
   }
 
   /** Null wherever {@link Writes} would wait, or turn the write down. */
@@ -90,7 +98,7 @@ public final class Trip {
       Readers readers, Database database, WritePlan plan, Label sent) throws SQLException {
     Label label = plan.labelFrom(readers.gate().policy(), sent);
     if (!plan.shortPlan().isPossible()
-        || !plan.table().highWater().covers(label)
+        || !plan.table().highWater().covers(label.anonymous())
         || !database.clock().hasSample()
         || !database.tryNoteWrite()) {
       return null;

@@ -3,7 +3,6 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Access;
@@ -183,7 +182,11 @@ final class Untraced {
     Clearance clearance = new Clearance(session.readers(), footprint, rows).deliver();
     List<Table> tables = footprint.inputs().stream().map(Input::table).toList();
     gain(
-        settings.join(plans.locks().read(session.own(), gate.policy(), tables, List.of()).label()));
+        settings.join(
+            plans
+                .locks()
+                .read(session.own(), session.access(), gate.policy(), tables, List.of(), true)
+                .label()));
     Label label = gate.zone().label();
     observe(label, refusal);
 
@@ -192,7 +195,8 @@ final class Untraced {
       settings = label;
     }
     for (Input table : written) {
-      label(plans, table, clearance);
+      new TableLabels(session, plans, table).wroteAnyRow(Label.PUBLIC);
+      clearance.countInto(table.store());
     }
     ResultSet result = done.getResultSet();
     if (result == null) {
@@ -200,10 +204,7 @@ final class Untraced {
     }
     var plan =
         new Result(nothing.analysis(), footprint, width(result.getMetaData()), !written.isEmpty());
-    result.last();
-    int count = result.getRow();
-    result.beforeFirst();
-    return Outcome.of(plan, result, clearance, count);
+    return Outcome.counted(plan, result, clearance);
   }
 
   /** Also lists the tables that were written. It throws the refusal for one that keeps no label. */
@@ -235,29 +236,8 @@ final class Untraced {
         gain(gate.policy().anything());
       }
     }
-    return new Footprint(
-        inputs, views, null, plans.check(Footprint.relations(inputs, views, null)));
-  }
-
-  private void label(Plans plans, Input whole, Clearance read) throws SQLException {
-    Transaction transaction = session.transaction();
-    Table table = whole.table();
-    Label label = gate.send(whole.store());
-    read.countInto(whole.store());
-    transaction.holdings().add(gate, whole, label);
-    if (!table.highWater().covers(label)) {
-      session.database().raise(session.beside(), plans.schema(), table, label);
-    }
-    transaction.wrote(whole, label);
-    transaction.ending().confirmAtCommit();
-    if (!whole.held(gate.policy(), Label.PUBLIC).covers(label)) {
-      transaction.ending().raiseFloorAtCommit(table, label);
-      // Until then, its own later statements would read the rows without it.
-      transaction.noteSetting(label);
-    }
-    if (transaction.isCallers()) {
-      transaction.decision().wroteAnyRow(whole, label, gate.zone());
-    }
+    List<Table> relations = Footprint.relations(inputs, views);
+    return new Footprint(inputs, views, relations, plans.check(relations));
   }
 
   /** A star brings the label's column, which is hidden if it is the last. */
@@ -269,13 +249,7 @@ final class Untraced {
   }
 
   private void gain(Label label) {
-    Zone zone = gate.zone();
-    if (!zone.label().covers(label)) {
-      for (Target reader : session.readers().targets()) {
-        gate.check(label, reader, ORIGIN, zone.id());
-      }
-      zone.join(label, ORIGIN);
-    }
+    session.readers().gain(label, ORIGIN);
   }
 
   private void observe(Label label, SQLException refusal) throws SQLException {

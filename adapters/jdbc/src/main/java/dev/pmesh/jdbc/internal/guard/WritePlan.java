@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ final class WritePlan implements Plan {
   private final Footprint footprint;
   private final Input whole;
   private final int target;
+  private final boolean triggered;
+  private final @Nullable Ripples ripples;
+  private final List<Input> written;
   private final boolean rowLocal;
   private final boolean fixedCount;
   private final boolean oneRow;
@@ -66,8 +70,18 @@ final class WritePlan implements Plan {
    *
    * @param whole all of the table that is written
    * @param target the input that is that table, or -1
+   * @param triggered whether it fires a trigger
    */
-  WritePlan(Analysis analysis, Footprint footprint, Input whole, int target) {
+  WritePlan(
+      Analysis analysis,
+      Footprint footprint,
+      Input whole,
+      int target,
+      boolean triggered,
+      @Nullable Ripples ripples) {
+    this.triggered = triggered;
+    this.ripples = ripples;
+    this.written = Stream.concat(Stream.of(whole), Plan.super.written().stream()).toList();
     this.analysis = analysis;
     this.write = Objects.requireNonNull(analysis.write());
     this.footprint = footprint;
@@ -79,12 +93,10 @@ final class WritePlan implements Plan {
     if (target < 0 && (!inserts || mayConflict || write.returning())) {
       throw UntraceableException.unsupported("this write");
     }
-    if (deletes() ? table().deleteCascades() : updates() && table().updateCascades()) {
-      throw UntraceableException.unsupported("a write that cascades from " + table().name());
-    }
     rowLocal =
         analysis.scans().stream().allMatch(Scan::target)
-            && analysis.views().isEmpty()
+            && footprint.views().isEmpty()
+            && footprint.inputs().stream().skip(analysis.scans().size()).noneMatch(Input::probed)
             && (!mayConflict || write.conflictOnKey());
     fixedCount = inserts && write.onConflict() != OnConflict.DO_NOTHING && !write.conflictFilter();
     KeyRange range = target < 0 ? null : footprint.inputs().get(target).range();
@@ -147,6 +159,29 @@ final class WritePlan implements Plan {
   @Override
   public Footprint footprint() {
     return footprint;
+  }
+
+  @Override
+  public @Nullable Ripples ripples() {
+    return ripples;
+  }
+
+  @Override
+  public List<Input> written() {
+    return written;
+  }
+
+  WritePlan with(Analysis other, Footprint itsFootprint) {
+    return new WritePlan(other, itsFootprint, whole, target, triggered, ripples);
+  }
+
+  boolean isTriggered() {
+    return triggered;
+  }
+
+  /** Whether the guard has more to do around each run of it. */
+  boolean isAttended() {
+    return ripples != null || analysis.skipsLocked() || analysis.advisory();
   }
 
   Input whole() {
@@ -318,10 +353,13 @@ final class WritePlan implements Plan {
    * The statement in any form.
    *
    * @param set makes the value for the label in a SET clause
-   * @param incoming the label to write
+   * @param unchecked the label to write
    * @param returned makes the guard's columns from a row's label
    */
-  Sql render(Rewrite source, UnaryOperator<Sql> set, Sql incoming, UnaryOperator<Sql> returned) {
+  Sql render(Rewrite source, UnaryOperator<Sql> set, Sql unchecked, UnaryOperator<Sql> returned) {
+    // A trigger that has been replaced could skip the row, and with it the check in RETURNING.
+    Sql incoming =
+        triggered ? Sql.concat("coalesce(" + footprint.check() + ", ", unchecked, ")") : unchecked;
     String own = write.alias() + "." + StoredLabel.COLUMN;
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : incoming;
     String join = analysis.kind() == Kind.INSERT ? "pmesh.upserted(" : "pmesh.joined(";

@@ -103,7 +103,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   }
 
   void noteGiven(Parameters parameters) throws SQLException {
-    session.given().note(plan.table(), plan.givenSources(gate().policy(), parameters));
+    session
+        .given()
+        .note(session.readers(), plan.table(), plan.givenSources(gate().policy(), parameters));
   }
 
   /** Checks the label that rows are about to get, and has the high-water label cover it. */
@@ -128,8 +130,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
       session.checkAhead(plans, plan.footprint());
     }
     session.database().noteWrite();
-    if (!plan.table().highWater().covers(label)) {
-      session.database().raise(session.beside(), plans.schema(), plan.table(), label);
+    if (!plan.table().highWater().covers(label.anonymous())) {
+      session.database().raise(session.beside(), plans.schema(), plan.table(), label.anonymous());
     }
     return label;
   }

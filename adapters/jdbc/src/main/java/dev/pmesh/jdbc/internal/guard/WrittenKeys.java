@@ -105,6 +105,12 @@ record WrittenKeys(Table table) {
             "NOT EXISTS (SELECT FROM " + rows + " WHERE " + match + ")");
   }
 
+  /** With the same parameters, leaves tombstones for rows that had the guard's third. */
+  Sql bury() {
+    Sql bury = new Tombstones(table).bury("k", Sql.of("?::text", -3), Sql.of("?::text", -1));
+    return Sql.concat("SELECT count(", bury, ") FROM ", listed(-2));
+  }
+
   /** Pledges the guard's first parameter for the keys that its second one lists. */
   Sql pledge() {
     Sql pledge = new Tombstones(table).pledge("k", Sql.of("?::text", -1));

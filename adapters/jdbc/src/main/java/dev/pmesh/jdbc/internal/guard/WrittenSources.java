@@ -53,7 +53,8 @@ final class WrittenSources extends PerVersion<WrittenSources.Found, SQLException
     for (String column : write.columns()) {
       Label source = whole.table().source(policy, List.of(column));
       // A column that a tightening has closed must stay open to the write that empties it.
-      if (!source.equals(Label.PUBLIC) && whole.store().under(policy).letsThrough(source)) {
+      if (!source.equals(Label.PUBLIC)
+          && whole.store().under(policy).letsThrough(Whose.nobodys(policy, source))) {
         each.add(new Sourced(source, write.values().get(column)));
       }
     }
@@ -62,6 +63,6 @@ final class WrittenSources extends PerVersion<WrittenSources.Found, SQLException
         whole.table().source(policy).orElse(Label.PUBLIC),
         columns,
         each,
-        whole.held(policy, columns));
+        Whose.nobodys(policy, whole.held(policy, columns)));
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,12 +131,20 @@ public final class Dependencies {
 
   /** Tells each table what it depends on. */
   void resolve(Access access, List<Table> tables) throws SQLException {
-    List<Node> relations = tables.stream().map(table -> new Node("relation", table.oid())).toList();
-    Map<Node, List<Edge>> parts = load(access, relations);
-    for (int i = 0; i < tables.size(); i++) {
-      Table table = tables.get(i);
-      table.resolve(reach(table.name(), parts.getOrDefault(relations.get(i), List.of())));
+    Map<Node, List<Edge>> parts =
+        load(access, tables.stream().flatMap(Dependencies::withPartitions).toList());
+    for (Table table : tables) {
+      table.resolve(
+          reach(
+              table.name(),
+              withPartitions(table)
+                  .flatMap(node -> parts.getOrDefault(node, List.of()).stream())
+                  .toList()));
     }
+  }
+
+  private static Stream<Node> withPartitions(Table table) {
+    return table.prints().stream().map(print -> new Node("relation", print.relation()));
   }
 
   private Reach reach(String relation, List<Edge> parts) {
@@ -154,7 +163,10 @@ public final class Dependencies {
       }
       String role = column ? "type of column" : edge.role.replace("default", "default of column");
       String caller = "the " + role + " " + edge.part + " of " + relation;
-      addCalls(nodes, caller, edge.role.equals("default") ? edge.part : null, calls);
+      // Like a default of no column, a trigger bears only on writes.
+      String defaultOf =
+          edge.role.equals("default") ? edge.part : edge.role.equals("trigger") ? "" : null;
+      addCalls(nodes, caller, defaultOf, calls);
     }
     return new Reach(List.copyOf(calls), Set.copyOf(extended), Set.copyOf(typed));
   }

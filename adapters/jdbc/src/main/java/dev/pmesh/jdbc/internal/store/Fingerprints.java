@@ -29,7 +29,7 @@ public final class Fingerprints {
   }
 
   void add(Table table) {
-    read.add(table.print());
+    read.addAll(table.prints());
   }
 
   /** Whether the server has changed any of it. */
@@ -56,7 +56,7 @@ public final class Fingerprints {
    * tables and views, or the database's own code has changed.
    */
   public String check(String stamp, Collection<Table> relations) {
-    return check(stamp, relations, null, true);
+    return check(stamp, relations, false, true);
   }
 
   /**
@@ -64,16 +64,16 @@ public final class Fingerprints {
    *
    * @param eachTime whether it runs code that can be replaced without the server's planning again
    */
-  public String check(
-      String stamp, Collection<Table> relations, @Nullable Table written, boolean eachTime) {
-    List<Print> prints = relations.stream().map(Table::print).distinct().toList();
+  public String check(String stamp, Collection<Table> relations, boolean writes, boolean eachTime) {
+    List<Print> prints =
+        relations.stream().flatMap(table -> table.prints().stream()).distinct().toList();
     return "coalesce(pmesh.at('%s'), pmesh.unchanged(%s, ARRAY[%s]::regclass[], '{%s}', %s)%s)"
         .formatted(
             stamp,
             code,
             list(prints, print -> "'" + print.relation + "'::regclass"),
             list(prints, print -> "" + print.value),
-            written == null ? 0 : written.oid(),
+            writes ? 1 : 0,
             eachTime ? ", (SELECT pmesh.compare(" + code + ", '{}', '{}', 0))" : "");
   }
 

@@ -5,6 +5,7 @@ import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -40,9 +41,15 @@ final class FunctionBody {
   final Set<String> operators = new HashSet<>();
   final Set<String> names = new HashSet<>();
 
+  final List<Tokens> statements;
+
+  /** The last token of each of the {@link #relations}. */
+  final Set<Token> items = new HashSet<>();
+
   /** Throws an {@code UntraceableException} if the text cannot be split into tokens. */
   FunctionBody(String text) {
-    for (Tokens statement : Script.splitNative(text)) {
+    statements = Script.splitNative(text);
+    for (Tokens statement : statements) {
       for (int i = 0; i < statement.size(); i++) {
         note(statement, i);
       }
@@ -61,7 +68,9 @@ final class FunctionBody {
       }
       if (token.type() == Token.Type.WORD
           && COMMANDS.contains(token.text())
-          && !tokens.is(at - 1, ".")) {
+          && !tokens.is(at - 1, ".")
+          && !tokens.is(at, "do", "nothing")
+          && !tokens.is(at, "do", "update")) {
         commands.add(token.text());
       }
       int as = tokens.is(at + 1, "(") ? tokens.partner(at + 1) + 1 : at + 1;
@@ -110,6 +119,7 @@ final class FunctionBody {
         item = false;
         if (tokens.get(at).isName() && !tokens.is(tokens.afterDotted(at), "(")) {
           relations.add(String.join(".", tokens.dotted(at)));
+          items.add(tokens.get(tokens.afterDotted(at) - 1));
         }
       }
     }

@@ -77,7 +77,7 @@ public record HighWater(Control control, String database) {
   /** Raises labels in the control plane only. */
   public void register(Map<String, Label> labels) {
     if (labels.size() == 1) {
-      labels.forEach((key, label) -> control.registry().raise(prefix() + key, label));
+      labels.forEach((key, label) -> control.registry().raise(prefix() + key, label.anonymous()));
       return;
     }
     ExecutorService pool = Executors.newFixedThreadPool(RAISES_IN_FLIGHT);
@@ -193,7 +193,7 @@ public record HighWater(Control control, String database) {
   }
 
   /** Records what the ids stand for in a label that is stored elsewhere in the database. */
-  void noteMeanings(Access access, Label label) throws SQLException {
+  public void noteMeanings(Access access, Label label) throws SQLException {
     raiseInDatabase(access, RAISE, Map.of(), List.of(label));
   }
 

@@ -16,6 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * so the control plane needs no copy.
  */
 public final class LockLabels {
+  /** The id that stands for all advisory locks, as for a table. */
+  public static final int ADVISORY = 0;
+
   private static final String RAISE =
       "SELECT pmesh.bury(-id, 0, 0, '-', ?) FROM unnest(?::int[]) id WHERE pmesh.at(?) IS NULL";
   private static final String READ =
@@ -28,9 +31,9 @@ public final class LockLabels {
         SELECT attname::text FROM pg_attribute WHERE attrelid = far.rel
           AND (attrelid = conrelid AND attnum = ANY (conkey)
             OR attrelid = confrelid AND attnum = ANY (confkey)))
-      FROM pmesh.tables near JOIN pg_trigger ON tgrelid = near.rel
+      FROM pmesh.tables near JOIN pg_trigger ON tgrelid = ANY (pmesh.parts(near.rel))
       JOIN pg_constraint k ON k.oid = tgconstraint AND contype = 'f'
-      JOIN pmesh.tables far ON far.rel = tgconstrrelid JOIN pg_class c ON c.oid = far.rel
+      JOIN pmesh.tables far ON far.rel = pmesh.root(tgconstrrelid) JOIN pg_class c ON c.oid = far.rel
       JOIN pg_namespace n ON n.oid = relnamespace
       WHERE near.id = ANY (?::int[])
       """;
@@ -46,46 +49,53 @@ public final class LockLabels {
     this.schema = schema;
   }
 
-  /** Those of some tables whose label is not known to cover another. */
-  public List<Table> below(List<Table> tables, Label label) {
-    return tables.stream()
-        .filter(table -> !known.getOrDefault(table.id(), Label.PUBLIC).covers(label))
-        .toList();
+  /** Those of some ids whose label is not known to cover another. */
+  public List<Integer> below(List<Integer> ids, Label label) {
+    return ids.stream().filter(id -> !known.getOrDefault(id, Label.PUBLIC).covers(label)).toList();
   }
 
   /**
    * Raises the label of some tables, in a transaction of its own. Call it before they are locked.
    */
-  public void raise(Access access, Database database, List<Table> tables, Label label)
+  public void raise(Access access, Database database, List<Integer> tables, Label label)
       throws SQLException {
     database.highWater(schema).noteMeanings(access, label);
     // In the order of their ids, so that two guards cannot deadlock.
-    int[] ids = tables.stream().mapToInt(Table::id).distinct().sorted().toArray();
+    int[] ids = tables.stream().mapToInt(id -> id).distinct().sorted().toArray();
     access.run(RAISE, StoredLabel.text(label), ids, schema.stamp());
-    tables.forEach(table -> known.merge(table.id(), label, Label::join));
+    tables.forEach(id -> known.merge(id, label, Label::join));
   }
 
   /**
    * The label of all who may have held a lock that mattered, beyond the tables' own writers.
    *
+   * @param catalog a way to look tables up, outside the transaction
    * @param read the tables that a transaction has used
    * @param locked those in which it wrote or locked rows. The check of a foreign key locks the row
    *     at its far end, so the tables that are tied to these count too.
    */
   public StoredLabel read(
-      Access access, Policy policy, Collection<Table> read, Collection<Table> locked)
+      Access access,
+      Access catalog,
+      Policy policy,
+      Collection<Table> read,
+      Collection<Table> locked,
+      boolean advisory)
       throws SQLException {
     StoredLabel label = StoredLabel.EMPTY;
     List<Tie> ties = ties(access, locked);
-    int[] filed = new int[read.size() + ties.size()];
+    int[] filed = new int[read.size() + ties.size() + (advisory ? 1 : 0)];
     int next = 0;
+    if (advisory) {
+      filed[next++] = ADVISORY;
+    }
     for (Table table : read) {
       filed[next++] = -table.id();
     }
     for (Tie tie : ties) {
       Table far =
           schema
-              .find(access, tie.schema, tie.name)
+              .find(catalog, tie.schema, tie.name)
               .orElseThrow(() -> new SQLException("a table is gone", Database.STALE));
       filed[next++] = -far.id();
       Label sources = far.source(policy).orElse(Label.PUBLIC).join(far.source(policy, tie.columns));

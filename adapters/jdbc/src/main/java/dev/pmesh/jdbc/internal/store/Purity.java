@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.store;
 
+import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Vocabulary;
@@ -34,7 +35,7 @@ final class Purity {
   private static final Pattern REACHES_OUT =
       Pattern.compile(
           ".*_to_xml.*|ts_stat.*|ts(query)?_rewrite.*|(be_)?lo(_.*|read|write)|(curr|last|set)val.*"
-              + "|set_config.*|pg_(?!typeof|column_size|size_|input_|client_encoding|sleep).*");
+              + "|set_config.*|pg_(?!typeof|column_size|size_|input_|client_encoding|sleep|trigger_depth).*");
 
   /** PostgreSQL's own extensions whose functions read no rows, though some are not immutable. */
   private static final Set<String> HARMLESS_EXTENSIONS =
@@ -96,15 +97,37 @@ final class Purity {
     return call.past() == null && withBodies.contains(new Subject(call.function(), null));
   }
 
+  /**
+   * Reads a trigger's function, and all that this may call. They may use tables.
+   *
+   * @return why it cannot be traced
+   */
+  Optional<String> read(Access access, String function, Routine routine) throws SQLException {
+    Subject subject = new Subject(function, null);
+    return search(
+        access, subject, find(access, subject, List.of(function), Set.of(), Set.of()), routine);
+  }
+
+  /** Why an operator that is not built in, but has one of these symbols, is not pure. */
+  Optional<String> ofOperators(Access access, Set<String> symbols) throws SQLException {
+    Subject subject = new Subject("", null);
+    return search(access, subject, find(access, subject, List.of(), Set.of(), symbols), null);
+  }
+
   private Optional<String> search(Access access, Subject subject) throws SQLException {
-    Deque<Function> pending =
-        new ArrayDeque<>(find(access, subject, List.of(subject.name), Set.of(), Set.of()));
-    if (pending.isEmpty() && subject.past != null) {
-      return Optional.of("its text was not recorded");
-    }
+    List<Function> named = find(access, subject, List.of(subject.name), Set.of(), Set.of());
+    return named.isEmpty() && subject.past != null
+        ? Optional.of("its text was not recorded")
+        : search(access, subject, named, null);
+  }
+
+  private Optional<String> search(
+      Access access, Subject subject, List<Function> first, @Nullable Routine routine)
+      throws SQLException {
+    Deque<Function> pending = new ArrayDeque<>(first);
     Set<Long> seen = new HashSet<>();
     for (Function next = pending.poll(); next != null; next = pending.poll()) {
-      String flaw = seen.add(next.id) ? examine(access, subject, next, pending) : null;
+      String flaw = seen.add(next.id) ? examine(access, subject, next, pending, routine) : null;
       if (flaw != null) {
         return Optional.of(next.name + " " + flaw);
       }
@@ -114,8 +137,17 @@ final class Purity {
 
   /** Gives what is wrong with the function itself, or else adds those that it may call. */
   private @Nullable String examine(
-      Access access, Subject subject, Function function, Deque<Function> pending)
+      Access access,
+      Subject subject,
+      Function function,
+      Deque<Function> pending,
+      @Nullable Routine routine)
       throws SQLException {
+    if (routine != null
+        && function.id >= Dependencies.FIRST_USER_ID
+        && !function.name.equals(subject.name)) {
+      routine.namesOwnObjects = true;
+    }
     if (REACHES_OUT.matcher(function.symbol).matches()) {
       return "reads more than its arguments";
     } else if (function.id < Dependencies.FIRST_USER_ID
@@ -135,10 +167,18 @@ final class Purity {
     } catch (UntraceableException e) {
       return "has a body that the guard cannot read";
     }
-    if (!body.commands.isEmpty()) {
-      return "uses the word " + body.commands.iterator().next();
+    for (String command : body.commands) {
+      if (routine == null || !Routine.COMMANDS.contains(command)) {
+        return "uses the word " + command;
+      }
     }
-    for (String relation : body.relations) {
+    if (routine != null) {
+      if (body.names.contains("pmesh") || body.names.contains(StoredLabel.COLUMN)) {
+        return "names the guard's own column or schema";
+      }
+      routine.add(body);
+    }
+    for (String relation : routine == null ? body.relations : Set.<String>of()) {
       // Outside the scope of its WITH clause, the name would be the table's.
       if (!body.queries.contains(relation) || !access.run(RELATIONS, relation).isEmpty()) {
         return "reads " + relation;
@@ -146,6 +186,9 @@ final class Purity {
     }
     Set<String> named = new HashSet<>(function.parts);
     List<String> types = access.run(TYPES, array(body.names), array(function.types));
+    if (routine != null && !types.isEmpty()) {
+      routine.namesOwnObjects = true;
+    }
     dependencies.ofTypes(access, types, "").forEach(call -> named.add(call.function()));
     for (Function called : find(access, subject, named, body.calls, body.operators)) {
       // The guard's own are on no search path.

@@ -86,6 +86,10 @@ public final class Schema {
     return dependencies;
   }
 
+  Purity purity() {
+    return purity;
+  }
+
   public Fingerprints fingerprints() {
     return fingerprints;
   }

@@ -41,7 +41,7 @@ public final class Table {
   private List<OwedSearches.Owed> owed = List.of();
 
   private final Qualifier database;
-  private final Fingerprints.Print print;
+  private final List<Fingerprints.Print> prints;
   private final boolean changed;
   private final boolean plain;
   private final String displayName;
@@ -56,6 +56,7 @@ public final class Table {
   private final List<String> enrolledColumns;
   private final List<String> untraced;
   private final List<String> uniqueColumns;
+  private final List<List<String>> uniqueKeys;
   private final List<String> sequenced;
   private final List<List<String>> formerNames;
   private final List<List<String>> neighbours;
@@ -63,8 +64,9 @@ public final class Table {
   private final List<List<String>> borrowed;
   private final boolean computes;
   private final boolean defers;
-  private final boolean deleteCascades;
-  private final boolean updateCascades;
+  private final boolean setsOff;
+  private final boolean listsDeletes;
+  private final boolean labelIsLast;
 
   /** From a row of {@code relation.sql}. */
   Table(Qualifier database, String schema, String name, ResultSet row) throws SQLException {
@@ -87,8 +89,12 @@ public final class Table {
                         pairedWith(column, derivations).toList()))
             .toList();
     uniqueColumns = strings(row.getArray("unique_columns"));
+    uniqueKeys = pairs(row.getArray("unique_keys"));
     sequenced = strings(row.getArray("sequenced"));
-    print = new Fingerprints.Print(row.getLong("oid"), row.getLong("print"));
+    prints =
+        pairs(row.getArray("prints")).stream()
+            .map(p -> new Fingerprints.Print(Long.parseLong(p.get(0)), Long.parseLong(p.get(1))))
+            .toList();
     changed = row.getBoolean("changed");
     plain = row.getBoolean("plain");
     List<String> primaryKey = strings(row.getArray("primary_key"));
@@ -131,8 +137,9 @@ public final class Table {
     borrowed = pairs(row.getArray("borrowed"));
     computes = row.getBoolean("computes");
     defers = row.getBoolean("defers");
-    deleteCascades = row.getBoolean("delete_cascades");
-    updateCascades = row.getBoolean("update_cascades");
+    setsOff = row.getBoolean("sets_off");
+    listsDeletes = row.getBoolean("lists_deletes");
+    labelIsLast = row.getBoolean("label_is_last");
   }
 
   /**
@@ -156,11 +163,12 @@ public final class Table {
   }
 
   public long oid() {
-    return print.relation();
+    return prints.get(0).relation();
   }
 
-  Fingerprints.Print print() {
-    return print;
+  /** Its own, and then those of its partitions. */
+  List<Fingerprints.Print> prints() {
+    return prints;
   }
 
   /** Whether the database's records of it are from before a migration. */
@@ -275,17 +283,31 @@ public final class Table {
     return !uniqueColumns.isEmpty() && (computes || !Collections.disjoint(uniqueColumns, columns));
   }
 
+  /** The columns of each plain unique index, apart from the primary key's. */
+  public List<List<String>> uniqueKeys() {
+    return uniqueKeys.stream()
+        .map(pair -> pairedWith(pair.get(0), uniqueKeys).toList())
+        .distinct()
+        .toList();
+  }
+
   /** Whether an insert that gives only these columns takes a value from a sequence. */
   public boolean advancesSequence(Collection<String> given) {
     return !given.containsAll(sequenced);
   }
 
-  public boolean deleteCascades() {
-    return deleteCascades;
+  /** Whether it has triggers of its own, or a foreign key cascades from it. */
+  public boolean setsOff() {
+    return setsOff;
   }
 
-  public boolean updateCascades() {
-    return updateCascades;
+  /** Whether {@code pmesh.on_cascade} sees its deletes. */
+  boolean listsDeletes() {
+    return listsDeletes;
+  }
+
+  boolean labelIsLast() {
+    return labelIsLast;
   }
 
   /** The policy's label for the table, under every name that it has had. */

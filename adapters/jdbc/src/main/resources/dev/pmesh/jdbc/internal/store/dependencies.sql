@@ -23,6 +23,12 @@ LATERAL (
     FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE w.kind = 'relation' AND indrelid = w.id
     UNION ALL SELECT 'statistics', stxname, stxexprs::text FROM pg_statistic_ext
     WHERE w.kind = 'relation' AND stxrelid = w.id
+    UNION ALL SELECT 'trigger', tgname,
+      replace(tgqual::text, ':funcid ' || 'current_setting(text, bool)'::regprocedure::oid || ' ', '')
+    FROM pg_trigger WHERE w.kind = 'relation' AND tgrelid = w.id AND (
+      SELECT pronamespace <> 'pmesh'::regnamespace FROM pg_proc WHERE oid = tgfoid)
+    UNION ALL SELECT 'partition key', '', partexprs::text FROM pg_partitioned_table
+    WHERE w.kind = 'relation' AND partrelid = w.id
     UNION ALL SELECT '', '', conbin::text FROM pg_constraint WHERE w.kind = 'type' AND contypid = w.id
     UNION ALL SELECT '', '', typdefaultbin::text FROM pg_type WHERE w.kind = 'type' AND oid = w.id
   ) expression (role, part, tree),
@@ -32,6 +38,8 @@ LATERAL (
   WHERE w.kind = 'relation' AND attrelid = w.id
   UNION ALL SELECT 'index', relname, 'class', unnest(indclass)
   FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE w.kind = 'relation' AND indrelid = w.id
+  UNION ALL SELECT 'partition key', '', 'class', unnest(partclass)
+  FROM pg_partitioned_table WHERE w.kind = 'relation' AND partrelid = w.id
 
   UNION ALL SELECT '', '', own.* FROM pg_type t, LATERAL (
     -- A base type, which only C can make.

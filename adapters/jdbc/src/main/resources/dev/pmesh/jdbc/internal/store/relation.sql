@@ -2,8 +2,9 @@
 -- The server itself goes by the flags relhas..., which here save most of the look-ups.
 SELECT
   c.oid::int8, relname, t.id, t.key, t.names, t.floor, t.doubt,
-  pmesh.relation_print(c.oid) AS print,
-  CASE WHEN relkind <> 'v' THEN pmesh.is_behind(c.oid) ELSE v.names IS DISTINCT FROM v.present AND NOT v.renamed
+  ARRAY(SELECT ARRAY[part::text, pmesh.relation_print(part)::text] FROM unnest(parts) part) AS prints,
+  CASE WHEN relkind <> 'v' THEN pmesh.is_behind(c.oid) OR EXISTS (SELECT FROM pmesh.misfits(c.oid))
+    ELSE v.names IS DISTINCT FROM v.present AND NOT v.renamed
     AND c.oid >= 16384 AND relnamespace <> 'pmesh'::regnamespace END AS changed,
   -- A write under this label need not be announced.
   CASE WHEN EXISTS (SELECT FROM pmesh.brought WHERE table_key = t.key) THEN '-'
@@ -24,17 +25,19 @@ SELECT
     WHERE jsonb_typeof(fill) = 'object') AS fills,
   ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = num)
     FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place)
-    WHERE indrelid = c.oid AND indisprimary AND indimmediate AND place <= indnkeyatts
+    WHERE indrelid = c.oid AND indisprimary AND indimmediate AND relkind = 'r' AND place <= indnkeyatts
       -- A write to another column could change a generated key, and would leave no tombstone.
       AND (a.generated = '{}' OR NOT EXISTS (SELECT FROM pg_attribute g
         WHERE g.attrelid = c.oid AND g.attnum = ANY (indkey) AND g.attgenerated <> ''))
     ORDER BY place) AS primary_key,
   CASE
     WHEN v.renamed THEN 'it or its column was renamed: list the new name in the policy''s sources, and make the view anew'
-    WHEN relkind = 'p' OR relispartition THEN 'it uses partitions'
+    WHEN relispartition THEN 'it is a partition: use ' || pmesh.name_of(pmesh.root(c.oid))
+    WHEN EXISTS (SELECT FROM unnest(parts[2:]) part WHERE NOT pmesh.is_plain_partition(part))
+      THEN 'one of its partitions is foreign, unlogged or enrolled by itself'
     WHEN relkind = 'm' THEN 'it is a materialized view'
     WHEN relkind = 'f' THEN 'it is a foreign table'
-    WHEN relhassubclass AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+    WHEN relkind <> 'p' AND relhassubclass AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
       OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid) THEN 'it uses inheritance'
     WHEN t.id IS NULL AND reloftype <> 0 THEN 'it is a typed table: run ALTER TABLE ... NOT OF, and enrol again'
     WHEN t.id IS NULL AND EXISTS (SELECT FROM pg_type r JOIN pg_depend d
@@ -54,9 +57,6 @@ SELECT
       AND polname NOT IN ('pmesh_guard_only', 'pmesh_guard_too')) THEN 'it has row security'
   END AS unreadable,
   CASE
-    WHEN relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
-      AND tgfoid <> 'pmesh.on_bypass'::regproc)
-      THEN 'it has a trigger'
     WHEN relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
       THEN 'it has a rule'
     -- ON CONFLICT on the key would go by that index too, and so meet rows of other keys.
@@ -67,20 +67,25 @@ SELECT
             AND NOT collisdeterministic) AND i.indnkeyatts = k.indnkeyatts)
       THEN 'a second unique index compares its key under another collation'
   END AS unwritable,
-  a.generated <> '{}' OR relchecks > 0 OR EXISTS (SELECT FROM pg_index
+  relkind = 'p' OR a.generated <> '{}' OR relchecks > 0 OR EXISTS (SELECT FROM pg_index
     WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
     OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND NOT convalidated) AS computes,
-  EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgdeferrable) AS defers,
+  EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgdeferrable) AS defers,
   ARRAY(SELECT ARRAY[key, entry ->> 0] FROM jsonb_each(t.columns), jsonb_array_elements(value) entry
     WHERE jsonb_typeof(entry) = 'array') AS borrowed,
   -- Of all unique indexes but a usable key's. The number 0 in an expression is the whole row.
   ARRAY(SELECT DISTINCT attname::text FROM pg_index JOIN pg_attribute ON attrelid = indrelid
-    WHERE indrelid = c.oid AND (indisunique OR indisexclusion) AND attname = ANY (a.names)
-      AND NOT (indisprimary AND indimmediate AND (a.generated = '{}' OR NOT EXISTS (
+    WHERE indrelid = ANY (parts) AND (indisunique OR indisexclusion) AND attname = ANY (a.names)
+      AND NOT (indisprimary AND indimmediate AND relkind = 'r' AND (a.generated = '{}' OR NOT EXISTS (
         SELECT FROM pg_attribute g
         WHERE g.attrelid = c.oid AND g.attnum = ANY (indkey) AND g.attgenerated <> '')))
       AND (attnum = ANY (indkey) OR concat(indexprs, indpred) ~ (':varattno (0|' || attnum || ') '))
   ) AS unique_columns,
+  -- Those that compare as a statement does, and hold for all rows at all times.
+  ARRAY(SELECT ARRAY[indexrelid::text, attname::text]
+    FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+    WHERE indrelid = c.oid AND relkind = 'r' AND indisunique AND NOT indisprimary AND indimmediate AND indisvalid
+      AND indexprs IS NULL AND indpred IS NULL AND 16384 > ALL (indclass)) AS unique_keys,
   ARRAY(SELECT ARRAY[g.attname::text, input.attname::text]
     FROM pg_attrdef JOIN pg_attribute g ON g.attrelid = adrelid AND g.attnum = adnum
     JOIN pg_attribute input ON input.attrelid = adrelid
@@ -88,14 +93,21 @@ SELECT
       AND input.attname = ANY (a.names)
       AND strpos(adbin::text, ':varattno ' || input.attnum || ' ') > 0) AS derivations,
   -- What is not built in has the ids from 16384.
-  a.plain AND relchecks = 0
+  a.plain AND relchecks = 0 AND relkind <> 'p' AND NOT own.triggers
     AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
       AND (indexprs IS NOT NULL OR indpred IS NOT NULL OR 16384 <= ANY (indclass)))
     AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid) AS plain,
-  coalesce(f.on_delete, false) AS delete_cascades, coalesce(f.on_update, false) AS update_cascades,
+  own.triggers OR coalesce(f.cascades, false) AS sets_off,
+  EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = 'pmesh.on_cascade'::regproc
+    AND tgenabled IN ('O', 'A')) AS lists_deletes,
+  (SELECT attname = 'pmesh_label' FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
+    ORDER BY attnum DESC LIMIT 1) AS label_is_last,
   coalesce(f.neighbours, '{}') AS neighbours
 FROM pg_class c
 LEFT JOIN pmesh.tables t ON t.rel = c.oid,
+pmesh.parts(c.oid),
+LATERAL (SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND NOT tgisinternal
+  AND tgfoid NOT IN ('pmesh.on_bypass'::regproc, 'pmesh.on_cascade'::regproc)) OFFSET 0) own (triggers),
 LATERAL (
   SELECT *, coalesce(names <> present[:cardinality(names)], false) AS renamed FROM (
     SELECT (SELECT names FROM pmesh.views WHERE relkind = 'v' AND rel = c.oid),
@@ -115,12 +127,11 @@ LATERAL (
   FROM pg_attribute
   WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attname <> 'pmesh_label') a,
 LATERAL (
-  SELECT bool_or(confrelid = c.oid AND confdeltype NOT IN ('a', 'r')) AS on_delete,
-    bool_or(confrelid = c.oid AND confupdtype NOT IN ('a', 'r')) AS on_update,
+  SELECT bool_or(confrelid = ANY (parts) AND NOT ARRAY[confdeltype, confupdtype] <@ '{a,r}') AS cascades,
     array_agg(DISTINCT ARRAY[nspname::text, relname::text]) AS neighbours
   FROM pg_trigger g JOIN pg_constraint k ON k.oid = tgconstraint AND contype = 'f'
-  JOIN pg_class other ON other.oid = tgconstrrelid JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE c.relhastriggers AND tgrelid = c.oid) f
+  JOIN pg_class other ON other.oid = pmesh.root(tgconstrrelid) JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE tgrelid = ANY (parts)) f
 -- The subquery hides the number of names from the planner, which then keeps one plan.
 WHERE pmesh.at(?) IS NULL AND relname = ANY ((SELECT ?::name[])::name[])
   AND relkind IN ('r', 'p', 'v', 'm', 'f')

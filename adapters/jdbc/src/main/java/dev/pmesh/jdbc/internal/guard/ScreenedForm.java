@@ -1,0 +1,74 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.Rewrite;
+import dev.pmesh.sql.Scan;
+import dev.pmesh.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement as {@link Screening} runs it. It takes one parameter after the caller's: sorted keys,
+ * below an even number of which a member is admitted. The server finds that by a binary search.
+ *
+ * @param filtered by scan, where the others are left out
+ * @param shown by scan, the members that each row names in its last columns
+ */
+record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
+
+  Plan of(Plan plan) {
+    Analysis plain = plan.analysis();
+    Analysis analysis = plain.through(rewrite -> new Screened(this, plain, rewrite));
+    Footprint old = plan.footprint();
+    List<Input> inputs = new ArrayList<>(old.inputs());
+    filtered.forEach(
+        (scan, whose) -> inputs.set(scan, inputs.get(scan).with(List.of(whose.column()))));
+    Footprint footprint = new Footprint(inputs, old.views(), old.relations(), old.check());
+    return plan instanceof WritePlan write
+        ? write.with(analysis, footprint)
+        : new ReadPlan(analysis, footprint);
+  }
+
+  private record Screened(ScreenedForm form, Analysis analysis, Rewrite rest) implements Rewrite {
+    @Override
+    public @Nullable Screen screen(Scan scan) {
+      Whose whose = form.filtered.get(scan.index());
+      // The subquery keeps the planner from copying the list.
+      return whose == null
+          ? null
+          : new Screen(
+              whose.column(),
+              Sql.of(
+                  "width_bucket(" + whose.key(scan.alias()) + ", (SELECT ?::int8[])) % 2 <> 1",
+                  analysis.parameterCount() + 1));
+    }
+
+    @Override
+    public List<Sql> appended() {
+      List<Sql> columns = new ArrayList<>(rest.appended());
+      form.shown.forEach(
+          (scan, whose) ->
+              columns.add(
+                  Sql.of(
+                      whose.key(analysis.scans().get(scan).alias()) + " AS pmesh_member_" + scan)));
+      return columns;
+    }
+
+    @Override
+    public @Nullable Sql rowFilter(Scan scan) {
+      return rest.rowFilter(scan);
+    }
+
+    @Override
+    public List<Assignment> inserted() {
+      return rest.inserted();
+    }
+
+    @Override
+    public List<Assignment> updated() {
+      return rest.updated();
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Screen;
+import dev.pmesh.policy.Subjects;
+import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.Limits;
+import dev.pmesh.sql.Scan;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Runs a statement under a policy that asks for consent. For a reader that needs it, the rows of
+ * members who do not give it are left out wherever that only takes rows away. For any other, the
+ * rows say whose they are. What neither can attribute has unknown members, and so is blocked. See
+ * journal/consent-in-sql.md.
+ */
+final class Screening {
+  /** So many members are cheaper to send along than a second try is. */
+  private static final int FEW = 2000;
+
+  private static final int TRIES = 3;
+
+  interface Execution {
+    Outcome run(Plan plan, Parameters parameters) throws SQLException;
+  }
+
+  private final Session session;
+  private final Plans plans;
+  private final Plan plan;
+  private final Analysis analysis;
+  private final Parameters parameters;
+  private final Policy policy;
+  private final Screen screen;
+  private final Map<Table, Subjects> known = new HashMap<>();
+
+  /** By scan, those that only their rows can attribute. */
+  private final Map<Integer, Whose> byRows = new TreeMap<>();
+
+  /** Those of them whose members each row of the result can name. */
+  private final Map<Integer, Whose> shown = new TreeMap<>();
+
+  /** Members whom the screen has been seen to turn away. */
+  private final Set<Long> refused = new TreeSet<>();
+
+  private boolean allPinned = true;
+
+  Screening(Session session, Plans plans, Plan plan, Parameters parameters) {
+    this.session = session;
+    this.plans = plans;
+    this.plan = plan;
+    this.analysis = plan.analysis();
+    this.parameters = parameters;
+    this.policy = session.readers().gate().policy();
+    List<Target> readers = new ArrayList<>(session.readers().targets());
+    plan.written().forEach(table -> readers.add(table.store()));
+    if (analysis.created() != null) {
+      readers.add(TableCreation.store(session, plans, analysis.created()));
+    }
+    this.screen = policy.consent().screen(readers.stream().map(r -> r.under(policy)).toList());
+  }
+
+  Outcome run(boolean permittedRowsOnly, Execution execution) throws SQLException {
+    sort(permittedRowsOnly);
+    if (byRows.isEmpty()) {
+      session.attribute(Attribution.pinned(policy, plan, List.of(parameters)));
+      return execution.run(plan, parameters);
+    }
+    if (!screen.isNeeded()) {
+      session.attribute(with(Subjects.NOBODY));
+      return attributed(
+          execution.run(plans.screened(plan, new ScreenedForm(Map.of(), shown)), parameters));
+    }
+    Plan screened = plans.screened(plan, new ScreenedForm(byRows, shown));
+    session.attribute(with(screen.subjects()));
+    for (int tries = 0; tries < TRIES && (allPinned || mayTryFirst()); tries++) {
+      long[] seen = refused.stream().mapToLong(member -> member).toArray();
+      Outcome outcome = execution.run(screened, leavingOut(seen, true));
+      if (allPinned || session.runner().streams() || !findsRefused(outcome)) {
+        return watched(outcome);
+      }
+      session.runner().release();
+    }
+    return watched(
+        execution.run(screened, leavingOut(screen.exceptions(), screen.admitsByDefault())));
+  }
+
+  private void sort(boolean permittedRowsOnly) throws SQLException {
+    Footprint.Sources sources = plan.footprint().sources(policy);
+    boolean query = analysis.kind() == Kind.SELECT && plan.width() < Limits.COLUMNS - Limits.INPUTS;
+    boolean copies = analysis.kind() == Kind.CREATE_TABLE_AS || analysis.kind() == Kind.INSERT;
+    Map<Scan, Whose> open = new HashMap<>();
+    for (Scan scan : analysis.scans()) {
+      Whose whose = sources.whose().get(table(scan.index()));
+      if (whose == null) {
+        continue;
+      }
+      List<Long> pinned = whose.pinned(scan, parameters);
+      boolean can =
+          screen.isNeeded()
+              ? (query || copies)
+                  && scan.omissible()
+                  && !scan.target()
+                  && (pinned == null || pinned.size() > 1)
+              : query
+                  && scan.outermost()
+                  && pinned == null
+                  && !permittedRowsOnly
+                  && !session.runner().streams();
+      if (can) {
+        byRows.put(scan.index(), whose);
+        if (query && scan.outermost()) {
+          shown.put(scan.index(), whose);
+        }
+        allPinned &= pinned != null;
+        if (pinned != null) {
+          pinned.stream().filter(member -> !screen.admits(member)).forEach(refused::add);
+        }
+      } else {
+        open.put(scan, whose);
+      }
+    }
+    // Rows that matter only beside those of the same member go with them, even under a negation.
+    for (int before = -1; before != byRows.size(); ) {
+      before = byRows.size();
+      open.forEach(
+          (scan, whose) -> {
+            if (!scan.target()
+                && scan.ties().stream().anyMatch(tie -> isToTheSameMember(tie, whose))) {
+              byRows.put(scan.index(), whose);
+            }
+          });
+    }
+    open.keySet().removeIf(scan -> byRows.containsKey(scan.index()));
+    open.forEach(
+        (scan, whose) ->
+            known.merge(
+                table(scan.index()),
+                Whose.subjects(policy, whose.pinned(scan, parameters)),
+                Subjects::join));
+  }
+
+  private boolean isToTheSameMember(Scan.Tie tie, Whose own) {
+    Whose leader = byRows.get(tie.scan());
+    return leader != null
+        && tie.column().equals(own.column())
+        && tie.leader().equals(leader.column());
+  }
+
+  private Table table(int scan) {
+    return plan.footprint().inputs().get(scan).table();
+  }
+
+  private Attribution with(Subjects ofRows) {
+    Map<Table, Subjects> all = new HashMap<>(known);
+    byRows.keySet().forEach(scan -> all.merge(table(scan), ofRows, Subjects::join));
+    return new Attribution(all, Subjects.UNKNOWN);
+  }
+
+  /** Whether the server can do without a long list, as the result shows whom it must leave out. */
+  private boolean mayTryFirst() throws SQLException {
+    Runner runner = session.runner();
+    return analysis.extensible()
+        && !analysis.locking()
+        && !analysis.mayUse("offset")
+        && !(runner.streams()
+            && (runner.maxRows > 0 || analysis.mayUse("limit") || analysis.mayUse("fetch")))
+        && screen.exceptions().length > FEW;
+  }
+
+  private boolean findsRefused(Outcome outcome) throws SQLException {
+    int before = refused.size();
+    ResultSet rows = rows(outcome);
+    RowMembers members = new RowMembers(rows, shown.size(), screen);
+    while (rows.next()) {
+      Objects.requireNonNull(members.ofRow()).stream()
+          .filter(m -> !screen.admits(m))
+          .forEach(refused::add);
+    }
+    rows.beforeFirst();
+    return refused.size() > before;
+  }
+
+  private Outcome attributed(Outcome outcome) throws SQLException {
+    ResultSet rows = rows(outcome);
+    RowMembers members = new RowMembers(rows, shown.size(), screen);
+    Subjects all = Subjects.NOBODY;
+    while (!all.equals(Subjects.UNKNOWN) && rows.next()) {
+      all = all.join(Whose.subjects(policy, members.ofRow()));
+    }
+    rows.beforeFirst();
+    Objects.requireNonNull(outcome.rows()).clearance().attribute(with(all));
+    return outcome;
+  }
+
+  private Outcome watched(Outcome outcome) throws SQLException {
+    return shown.isEmpty()
+        ? outcome
+        : outcome.watching(new RowMembers(rows(outcome), shown.size(), screen));
+  }
+
+  private static ResultSet rows(Outcome outcome) {
+    return Objects.requireNonNull(outcome.rows()).physical();
+  }
+
+  /** Adds the places at which keys turn from admitted to left out, or back. */
+  private Parameters leavingOut(long[] exceptions, boolean admitsOthers) {
+    long[] turns = new long[2 * exceptions.length + 1];
+    int size = 0;
+    if (!admitsOthers) {
+      turns[size++] = Long.MIN_VALUE;
+    }
+    for (long member : exceptions) {
+      if (size > 0 && turns[size - 1] == member) {
+        size--;
+      } else {
+        turns[size++] = member;
+      }
+      if (member != Long.MAX_VALUE) {
+        turns[size++] = member + 1;
+      }
+    }
+    return parameters.withOwn(analysis.parameterCount() + 1, Arrays.copyOf(turns, size));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.primitives.Longs;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Consent;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Members;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Rule;
+import dev.pmesh.policy.Subjects;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyType;
+import dev.pmesh.sql.Scan;
+import dev.pmesh.sql.Sql;
+import dev.pmesh.sql.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The column that names the member of each row of a table, and what a statement says of it. */
+public record Whose(String column, KeyType type) {
+  /** A literal or a parameter, under casts that cut nothing off. */
+  private static final Pattern VALUE =
+      Pattern.compile("(?:(?i:cast) ?)?[( ]*(\\?|\\d+|'[^']*')(?: :: \\w+| (?i:as) \\w+| ?\\))*");
+
+  private static final Pattern UUID_TEXT =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  /** Null unless the policy names a column of the table that can hold members' ids. */
+  public static @Nullable Whose of(Policy policy, Table table) {
+    String name = named(policy, table.qualifiedName());
+    int at = name.equals(Consent.NONE) ? -1 : table.relation().columnNames().indexOf(name);
+    KeyType type = at < 0 ? null : KeyType.of(table.relation().columns().get(at));
+    return type == KeyType.INTEGER || type == KeyType.UUID || type == KeyType.TEXT
+        ? new Whose(name, type)
+        : null;
+  }
+
+  /** The policy's column for a table, or else {@link Consent#NONE}. */
+  public static String named(Policy policy, String qualifiedName) {
+    return policy.rules().subjectOf(qualifiedName).map(Rule.Subject::by).orElse(Consent.NONE);
+  }
+
+  /** For a check of categories alone, as of whether a table may hold what it has. */
+  static Label nobodys(Policy policy, Label label) {
+    return policy.consent().isUsed() ? label.about(Subjects.NOBODY) : label;
+  }
+
+  static Subjects subjects(Policy policy, @Nullable List<Long> members) {
+    return members == null
+        ? Subjects.UNKNOWN
+        : members.stream().map(policy.consent()::of).reduce(Subjects.NOBODY, Subjects::join);
+  }
+
+  /** An expression for the {@linkplain Members key} of the row under an alias, or else null. */
+  public String key(String alias) {
+    return "pmesh.member(%s.%s%s)"
+        .formatted(alias, Sql.quote(column), type == KeyType.INTEGER ? "::int8" : "");
+  }
+
+  /** The only members whose rows matter to a scan, or null if they could be any. */
+  @Nullable List<Long> pinned(Scan scan, Parameters parameters) {
+    KeyRange limit = scan.limits().get(column);
+    return limit != null && limit.parameters().stream().allMatch(key -> parameters.fits(key, false))
+        ? listed(limit, parameters)
+        : null;
+  }
+
+  /** Those whose rows an insert makes, or null. */
+  @Nullable List<Long> inserted(Write write, Parameters parameters) {
+    List<Integer> numbers = write.values().get(column);
+    if (!numbers.isEmpty() && !numbers.contains(Write.NO_PARAMETER)) {
+      return keys(numbers.stream().map(number -> Sql.of("?", number)).toList(), parameters);
+    }
+    KeyRange keys = write.candidates();
+    return keys == null ? null : listed(keys, parameters);
+  }
+
+  private @Nullable List<Long> listed(KeyRange range, Parameters parameters) {
+    for (KeyRange.Bound bound : range.bounds()) {
+      if (bound.column().equals(column) && bound.values() instanceof KeyRange.OneOf one) {
+        return keys(one.values(), parameters);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable List<Long> keys(List<Sql> values, Parameters parameters) {
+    List<Long> keys = new ArrayList<>(values.size());
+    for (Sql value : values) {
+      Long key = keyOf(plain(value, parameters));
+      if (key == null) {
+        return null;
+      }
+      keys.add(key);
+    }
+    return keys;
+  }
+
+  private static @Nullable Object plain(Sql value, Parameters parameters) {
+    if (!value.text().equals("?")) {
+      Matcher bare = VALUE.matcher(value.text());
+      if (!bare.matches()) {
+        return null;
+      } else if (value.parameters().isEmpty()) {
+        return bare.group(1).replace("'", "");
+      }
+    }
+    return parameters.plain(value.parameters().get(0));
+  }
+
+  /** Null for a value that the server may spell otherwise. */
+  private @Nullable Long keyOf(@Nullable Object id) {
+    if (type == KeyType.INTEGER) {
+      Long number = id instanceof Long exact ? exact : Longs.tryParse(String.valueOf(id));
+      return number == null ? null : Members.key(number);
+    }
+    String text = id instanceof String || id instanceof UUID ? id.toString() : "";
+    return isId(text) ? Members.key(text) : null;
+  }
+
+  /** Whether a row could have this id. */
+  public boolean isId(String id) {
+    return switch (type) {
+      case INTEGER -> id.equals(String.valueOf(Longs.tryParse(id))) && !id.equals("null");
+      case UUID -> UUID_TEXT.matcher(id).matches();
+      default -> Members.isId(id);
+    };
+  }
+}

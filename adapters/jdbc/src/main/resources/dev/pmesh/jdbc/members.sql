@@ -1,0 +1,18 @@
+-- The 64 bits that stand for a member's id, as the class Members gives them. The planner inlines these.
+
+CREATE OR REPLACE FUNCTION pmesh.hashed_member(id text) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT ('x' || encode(sha256(convert_to(id, 'UTF8')), 'hex'))::bit(64)::int8 | (1::int8 << 63) $$;
+
+CREATE OR REPLACE FUNCTION pmesh.member(id int8) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT CASE WHEN id >= 0 THEN id ELSE pmesh.hashed_member(id::text) END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.member(id uuid) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT pmesh.hashed_member(id::text) $$;
+
+-- Null for a text that can be no id.
+CREATE OR REPLACE FUNCTION pmesh.member(id text) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT CASE
+    WHEN id ~ '^(0|[1-9][0-9]{0,18})$' AND lpad(id, 19) <= '9223372036854775807' COLLATE "C" THEN id::int8
+    WHEN length(id) NOT BETWEEN 1 AND 1024 OR id ~ '^["{[]|^\s|\s$|[[:cntrl:]\ufffd\ufeff]' THEN NULL
+    WHEN id ~* '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$' THEN pmesh.hashed_member(lower(id))
+    ELSE pmesh.hashed_member(id) END $$;

@@ -1,0 +1,182 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Members;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Consent in SQL. Ann, who is member 1, has withdrawn from ads. */
+class WithdrawnMembersTest extends OnDatabase {
+  private static final String POLICY =
+      """
+      consent: {ads: opt_out}
+      subjects: {members: id, t_likes: member, ads_picks: id, t_cities: none}
+      """
+          + Site.POLICY
+          + "  t_likes: [clicks]\n  t_cities: [location]\n";
+  private static final String NAMES = "SELECT name FROM members ORDER BY id";
+
+  @BeforeEach
+  void withdraw() throws SQLException {
+    site.create(
+        """
+        CREATE TABLE t_likes (id int PRIMARY KEY, member bigint REFERENCES members, liked bigint);
+        INSERT INTO t_likes VALUES (10, 1, 2), (20, 2, 3);
+        CREATE TABLE t_cities (city text PRIMARY KEY, land text);
+        INSERT INTO t_cities VALUES ('Oslo', 'no');
+        CREATE VIEW towns AS SELECT name, city FROM members""");
+    site.mesh.apply(POLICY);
+    site.mesh.withdraw(1, "ads");
+  }
+
+  @Test
+  void scansJoinsAndListsLeaveHerOutUntilSheGrantsAgain() throws SQLException {
+    assertRows(NAMES, "Bo", "Cy");
+    assertRows(NAMES + " LIMIT 1", "Bo");
+    assertRows("SELECT count(*) FROM towns", "2");
+    assertRows("SELECT name FROM members WHERE id IN (1, 2)", "Bo");
+    assertRows("SELECT name FROM members WHERE id = ANY ('{1,3}') FOR UPDATE", "Cy");
+    assertRows("SELECT name, land FROM members JOIN t_cities USING (city)", "Cy|no");
+    assertRows("SELECT liked FROM t_likes WHERE id = 10");
+    assertRows(
+        "SELECT name, count(l.id) FROM members m LEFT JOIN t_likes l ON l.member = m.id GROUP BY m.id ORDER BY 1",
+        "Bo|1",
+        "Cy|0");
+    assertRows(
+        "SELECT name FROM members m WHERE NOT EXISTS (SELECT FROM t_likes WHERE member = m.id)",
+        "Cy");
+    assertRows("SELECT name FROM members WHERE id = 2", "Bo");
+    assertBlocked(() -> site.ask("ads", "SELECT name FROM members WHERE id = ?", 1));
+    // Without her row, Bo would seem to be liked by nobody.
+    assertBlocked(
+        () ->
+            site.ask(
+                "ads", "SELECT name FROM members WHERE id NOT IN (SELECT liked FROM t_likes)"));
+    assertBlocked(() -> site.ask("ads", "SELECT name::int FROM members"));
+    assertThat(site.ask("matcher", NAMES).rows()).hasSize(3);
+
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    site.write("INSERT INTO members (id, name) VALUES (4, 'Di')", "religion");
+    assertRows(NAMES, "Bo", "Cy");
+    site.mesh.grant(1, "ads");
+    assertRows(NAMES, "Ann", "Bo", "Cy");
+    site.mesh.apply(POLICY.replace("opt_out}", "opt_in}"));
+    assertRows(NAMES, "Ann");
+  }
+
+  @Test
+  void aRunningExportDropsThoseWhoWithdrawAlsoAmongMany() throws SQLException {
+    site.admin("INSERT INTO members (id, name) SELECT n, n FROM generate_series(4, 5004) n");
+    Connection ads = site.connection("ads");
+    ads.setAutoCommit(false);
+    for (int fetchSize : List.of(0, 2)) {
+      site.mesh.grant(3, "ads");
+      try (Scope zone = site.enter("ads");
+          Statement export = ads.createStatement()) {
+        export.setFetchSize(fetchSize);
+        ResultSet rows = export.executeQuery(NAMES);
+        assertThat(rows.next() ? rows.getString(1) : null).isEqualTo("Bo");
+        site.mesh
+            .chooseAsync(
+                IntStream.range(3, 5004).mapToObj(n -> Choice.withdraw("" + n, "ads")).toList())
+            .join();
+        assertThat(Site.rows(rows)).containsExactly("5004");
+      }
+    }
+    assertRows(NAMES, "Bo", "5004");
+    assertRows(NAMES + " LIMIT 2", "Bo", "5004");
+    assertRows(NAMES + " OFFSET 1", "5004");
+  }
+
+  @Test
+  void aCarrierKnowsWhoseRowsItHasRead() throws SQLException {
+    Connection app = site.connection("app");
+    String pick = "INSERT INTO ads_picks VALUES (?, 'x') ON CONFLICT (id) DO UPDATE SET body = 'y'";
+    for (String query :
+        List.of(
+            "SELECT name FROM members WHERE id = ?",
+            "SELECT liked FROM t_likes WHERE id = 10 * ?")) {
+      try (Scope zone = site.enter("app")) {
+        assertThat(Site.run(app, query, 2)).hasSize(1);
+        assertThat(Site.run(app, pick, 2)).containsExactly("1");
+        assertThat(Site.run(app, query, 1)).hasSize(1);
+        assertBlocked(() -> Site.run(app, pick, 2));
+      }
+    }
+    assertRows("UPDATE ads_picks SET body = 'z' WHERE id = 2", "1");
+    site.mesh.withdraw(2, "ads");
+    assertRows("TABLE ads_picks");
+    assertThat(site.write("DELETE FROM ads_picks").rows()).containsExactly("1");
+  }
+
+  @Test
+  void copiesLeaveHerOutAndATableThatNamesNoMemberIsClosed() throws SQLException {
+    site.write("CREATE TABLE ads_towns AS SELECT city, count(*) FROM members GROUP BY 1");
+    assertRows("TABLE ads_towns ORDER BY 1", "Oslo|1", "Rome|1");
+    site.write("INSERT INTO ads_picks SELECT id, name FROM members");
+    assertThat(site.admin("SELECT body FROM ads_picks ORDER BY 1")).containsExactly("Bo", "Cy");
+
+    site.write("INSERT INTO notes (id, body) SELECT id, name FROM members");
+    assertBlocked(() -> site.ask("ads", "TABLE notes"));
+    assertThat(site.ask("matcher", "TABLE notes").rows()).hasSize(3);
+  }
+
+  @Test
+  void erasureRemovesHerRowsAndTombstonesAndCanBeRepeated() throws SQLException {
+    site.write("DELETE FROM members WHERE id = 3", "religion");
+    site.write("UPDATE t_likes SET liked = 3 WHERE id = 10", "religion");
+    List<AuditEvent> records = new ArrayList<>();
+    site.mesh.erase(3);
+    site.mesh.erase(2);
+    try (Connection operator = site.operator()) {
+      Erasure erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
+      assertThat(erasure.count("1")).isEqualTo(Map.of("members", 1L, "t_likes", 1L));
+      assertThat(erasure.erase("1", "ops", records::add)).hasSize(2);
+      assertThat(records).hasSize(2).allMatch(r -> r.kind() == AuditEvent.Kind.DECLASSIFY);
+      assertThat(site.labelOf("t_likes", 10)).containsExactly("clicks");
+      assertThat(site.labelOf("members", 3)).contains("religion");
+      assertThat(site.admin("SELECT id FROM members")).containsExactly("2");
+
+      assertThat(erasure.repeat("ops", records::add)).hasSize(2);
+      assertThat(site.labelOf("members", 3)).containsExactly("profile");
+      assertFails("42501", () -> Site.run(operator, "DELETE FROM members"));
+    }
+    assertThat(
+            site.admin(
+                "SELECT id FROM members UNION SELECT slot FROM pmesh.tombstones WHERE tbl > 0"))
+        .isEmpty();
+    for (String id :
+        List.of(
+            "0",
+            "7",
+            "07",
+            "-7",
+            "9223372036854775807",
+            "9223372036854775808",
+            "Åsa",
+            "123E4567-E89B-12D3-A456-426614174000",
+            " 7",
+            "{7}",
+            "")) {
+      assertThat(site.admin("SELECT pmesh.member('" + id + "'::text)"))
+          .as(id)
+          .containsExactly(Members.isId(id) ? "" + Members.key(id) : "null");
+    }
+  }
+
+  private void assertRows(String query, String... rows) throws SQLException {
+    assertThat(site.ask("ads", query).rows()).as(query).containsExactly(rows);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.pmesh.sql.trace;
+
+import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.syntax.Span;
+import dev.pmesh.sql.syntax.Template;
+import dev.pmesh.sql.syntax.Tokens;
+import java.util.List;
+
+/** Binds a MERGE, and a statement with writes inside its WITH clause. */
+record Compound(Queries queries, Tokens tokens) {
+  Compound(Queries queries) {
+    this(queries, queries.outline.template().tokens());
+  }
+
+  boolean isOne() {
+    return tokens.is(tokens.afterWith(), "merge")
+        || items().stream()
+            .map(item -> body(item).from())
+            .anyMatch(at -> Writes.kindAt(tokens, at) != null || tokens.is(at, "merge"));
+  }
+
+  /** Gives the names of the result's columns. */
+  List<String> bind() {
+    if (tokens.is(0, "with", "recursive")) {
+      throw UntraceableException.unsupported("WITH RECURSIVE with a write inside it, or a MERGE,");
+    }
+    Template template = queries.outline.template();
+    Scope scope = Scope.empty().with(new Namespace());
+    for (Span item : items()) {
+      int at = item.from() + 1;
+      List<String> given = List.of();
+      if (tokens.is(at, "(")) {
+        given = tokens.names(at);
+        tokens.split(tokens.inside(at)).forEach(name -> template.quote(name.from()));
+        at = tokens.partner(at) + 1;
+      }
+      at = tokens.skip(tokens.skip(tokens.expect(at, "as"), "not"), "materialized");
+      if (!tokens.inside(at).equals(body(item))) {
+        throw tokens.errorAt(tokens.partner(at) + 1);
+      }
+      template.quote(item.from());
+      scope.define(tokens.name(item.from()), Queries.renamed(part(body(item), scope), given));
+    }
+    return part(new Span(tokens.afterWith(), tokens.size()), scope);
+  }
+
+  private List<Span> items() {
+    int end = Math.min(tokens.afterWith(), tokens.size());
+    return end == 0 ? List.of() : tokens.split(new Span(1, end));
+  }
+
+  private Span body(Span item) {
+    return new Span(tokens.partner(item.to() - 1) + 1, item.to() - 1);
+  }
+
+  private List<String> part(Span span, Scope scope) {
+    if (tokens.is(span.from(), "merge")) {
+      return new Merge(queries, scope, span).bind();
+    } else if (Writes.kindAt(tokens, span.from()) == null) {
+      return queries.bind(queries.outline.parse("", span, "").query(), scope);
+    }
+    Writes writes = new Writes(queries, scope, span.to());
+    var unused = writes.bind(span.from());
+    return writes.outputs();
+  }
+}
