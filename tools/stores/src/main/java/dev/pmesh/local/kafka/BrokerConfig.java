@@ -24,6 +24,8 @@ final class BrokerConfig {
     sockets(config);
     footprint(config);
     fetchers(config, cluster);
+    System.getProperties().forEach((k, v) -> { if (k.toString().startsWith("x.")) { config.put(k.toString().substring(2), v); } });
+    Trials.start();
     return config;
   }
 

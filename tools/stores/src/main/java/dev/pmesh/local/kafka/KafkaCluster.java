@@ -54,7 +54,7 @@ public record KafkaCluster(String name, List<BrokerAddress> brokers) {
         name + "-" + index,
         dir,
         heapMb,
-        List.of(RootsOption.of(roots)),
+        List.of((RootsOption.of(roots) + System.getProperty("x.jvm", "")).split("@")),
         BrokerMain.class.getName(),
         args);
   }

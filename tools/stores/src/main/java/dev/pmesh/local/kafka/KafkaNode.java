@@ -36,7 +36,7 @@ record KafkaNode(ControllerServer controller, BrokerServer broker, GroupCommit c
             ServerSocketFactory.INSTANCE);
     return new KafkaNode(
         new ControllerServer(shared, KafkaRaftServer.configSchema(), folders._2()),
-        new BrokerServer(shared),
+        (BrokerServer) (dev.pmesh.local.kafka.commit.Shortcuts.broker = new BrokerServer(shared)),
         commit);
   }
 

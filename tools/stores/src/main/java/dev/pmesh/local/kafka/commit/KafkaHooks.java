@@ -65,6 +65,7 @@ final class KafkaHooks {
   private static void defineAll(KafkaClasses kafka) {
     EpochFiles.define(kafka);
     Waits.install(kafka);
+    Shortcuts.install(kafka);
     kafka.define(
         LogSegments.class,
         kafka
