@@ -66,11 +66,16 @@ final class WholeMessages extends ForwardingEngine {
     int from = source.position();
     int to = target.position();
     SSLEngineResult last = engine.wrap(source, target);
-    while (last.bytesConsumed() > 0 && source.hasRemaining() && target.remaining() >= SEALED_BYTES) {
+    while (last.bytesConsumed() > 0
+        && source.hasRemaining()
+        && target.remaining() >= SEALED_BYTES) {
       last = engine.wrap(source, target);
     }
     return new SSLEngineResult(
-        last.getStatus(), last.getHandshakeStatus(), source.position() - from, target.position() - to);
+        last.getStatus(),
+        last.getHandshakeStatus(),
+        source.position() - from,
+        target.position() - to);
   }
 
   /** The engine may take less than it is given, as when it first has a new key to announce. */

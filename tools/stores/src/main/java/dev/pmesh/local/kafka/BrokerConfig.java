@@ -24,8 +24,6 @@ final class BrokerConfig {
     sockets(config);
     footprint(config);
     fetchers(config, cluster);
-    System.getProperties().forEach((k, v) -> { if (k.toString().startsWith("x.")) { config.put(k.toString().substring(2), v); } });
-    Trials.start();
     return config;
   }
 
@@ -121,6 +119,7 @@ final class BrokerConfig {
     config.put("socket.receive.buffer.bytes", "-1");
     config.put("socket.send.buffer.bytes", "-1");
     config.put("replica.socket.receive.buffer.bytes", "-1");
+    config.put("num.network.threads", "6"); // They also handle the QuickRequests.
   }
 
   private static void footprint(Properties config) {
@@ -134,12 +133,12 @@ final class BrokerConfig {
   }
 
   /**
-   * A fetcher waits, receives, appends and syncs in turn. Across a network, several from each
-   * leader overlap those steps. On one machine they would only add fetches.
+   * A fetcher waits, receives, appends and syncs in turn. Across a network, two from each leader
+   * overlap those steps. On one machine they would only add fetches.
    */
   private static void fetchers(Properties config, KafkaCluster cluster) {
     boolean apart = cluster.brokers().stream().map(BrokerAddress::host).distinct().count() > 1;
     int leaders = Math.max(1, cluster.brokers().size() - 1);
-    config.put("num.replica.fetchers", Integer.toString(apart ? (leaders + 7) / leaders : 1));
+    config.put("num.replica.fetchers", Integer.toString(apart ? (leaders + 3) / leaders : 1));
   }
 }

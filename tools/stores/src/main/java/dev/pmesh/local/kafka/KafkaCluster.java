@@ -54,7 +54,8 @@ public record KafkaCluster(String name, List<BrokerAddress> brokers) {
         name + "-" + index,
         dir,
         heapMb,
-        List.of((RootsOption.of(roots) + System.getProperty("x.jvm", "")).split("@")),
+        // One broker's pause holds up every write that it copies.
+        List.of("-XX:+UseParallelGC", RootsOption.of(roots)),
         BrokerMain.class.getName(),
         args);
   }

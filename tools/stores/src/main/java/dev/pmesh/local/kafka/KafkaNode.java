@@ -21,6 +21,8 @@ record KafkaNode(ControllerServer controller, BrokerServer broker, GroupCommit c
   private static final Duration HAND_OVER = Duration.ofSeconds(5);
 
   static KafkaNode of(KafkaConfig config, GroupCommit commit) {
+    QuickRequests.install();
+    LargePackets.install();
     var folders =
         KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaNode.class), "");
     QuorumConfig quorum = config.quorumConfig();
@@ -34,10 +36,13 @@ record KafkaNode(ControllerServer controller, BrokerServer broker, GroupCommit c
             QuorumConfig.parseBootstrapServers(quorum.bootstrapServers()),
             new StandardFaultHandlerFactory(),
             ServerSocketFactory.INSTANCE);
-    return new KafkaNode(
-        new ControllerServer(shared, KafkaRaftServer.configSchema(), folders._2()),
-        (BrokerServer) (dev.pmesh.local.kafka.commit.Shortcuts.broker = new BrokerServer(shared)),
-        commit);
+    KafkaNode node =
+        new KafkaNode(
+            new ControllerServer(shared, KafkaRaftServer.configSchema(), folders._2()),
+            new BrokerServer(shared),
+            commit);
+    QuickRequests.serve(node);
+    return node;
   }
 
   /** The broker goes first, since it needs the controller to hand over its partitions. */

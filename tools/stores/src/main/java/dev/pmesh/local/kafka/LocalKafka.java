@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A whole Kafka cluster on loopback and free ports, for tests and benchmarks. */
 public final class LocalKafka implements AutoCloseable {
-  private static final int HEAP_MB = Integer.getInteger("x.heap", 384);
+  private static final int HEAP_MB = 384;
 
   private final KafkaCluster cluster;
   private final Path dir;

@@ -58,9 +58,8 @@ public final class Withdrawal {
   private static final class Handle {
     @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
     static boolean enter(
-        @Advice.FieldValue("requestChannel") RequestChannel channel,
-        @Advice.Argument(0) Request request) {
-      return turnsAway(channel, request);
+        @Advice.FieldValue("requestChannel") Object channel, @Advice.Argument(0) Request request) {
+      return turnsAway((RequestChannel) channel, request);
     }
   }
 }

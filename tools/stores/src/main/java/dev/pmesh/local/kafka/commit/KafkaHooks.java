@@ -65,7 +65,6 @@ final class KafkaHooks {
   private static void defineAll(KafkaClasses kafka) {
     EpochFiles.define(kafka);
     Waits.install(kafka);
-    Shortcuts.install(kafka);
     kafka.define(
         LogSegments.class,
         kafka

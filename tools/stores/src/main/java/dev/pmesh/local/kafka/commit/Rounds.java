@@ -30,7 +30,7 @@ public final class Rounds {
     journal.awaitAll();
     syncedNanos = System.nanoTime();
     int millis = journal.pace.millisToNextBeat(System.currentTimeMillis());
-    if (hadRecords && millis > 0 && dev.pmesh.local.kafka.Trials.get("hold", 1) == 1) {
+    if (hadRecords && millis > 0) {
       HeldFetch.hold(fetch, millis);
     }
   }
