@@ -1,6 +1,6 @@
 # K80, console-history-lags
 
-**Found by** CI, which refused a whole submission for `TrueAnswersTest.thePolicyViewFollowsAChangeMadeElsewhere`. An independent tester (a model) read the cause.
+**Found by** CI, which failed on `TrueAnswersTest.thePolicyViewFollowsAChangeMadeElsewhere`. An independent tester (a model) read the cause.
 
 **How it showed.** The editor had version 2's text beside a history that ended at version 1.
 
