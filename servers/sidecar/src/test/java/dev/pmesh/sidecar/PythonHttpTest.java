@@ -1,0 +1,274 @@
+package dev.pmesh.sidecar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Iterables;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.http.MeshFilter;
+import dev.pmesh.http.MeshHttpClient;
+import dev.pmesh.sidecar.program.Line;
+import dev.pmesh.sidecar.program.Owner;
+import dev.pmesh.testkit.WebServer;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rule, with Python's own HTTP server and client as the program. */
+class PythonHttpTest extends Scenario {
+  private static final String MODULES = "http.server, threading, urllib.request";
+
+  /**
+   * Answers /echo itself, and passes /SERVICE on to that service. /SERVICE?bare drops the token.
+   */
+  private static final String SERVER =
+      """
+      class Handler(http.server.BaseHTTPRequestHandler):
+          protocol_version = 'HTTP/1.1'
+          def log_message(self, *all): pass
+          def chunks(self):
+              while size := int(self.rfile.readline(), 16):
+                  yield self.rfile.read(size + 2)[:-2]
+              self.rfile.readline()
+          def do_POST(self):
+              if self.path == '/deaf':
+                  print('deaf')
+                  threading.Event().wait()
+              length = self.headers['Content-Length']
+              body = self.rfile.read(int(length)) if length else b''.join(self.chunks())
+              if self.path == '/half':
+                  self.wfile.write(b'HTTP/1.1 200 OK\\r\\nTransfer-Encoding: chunked\\r\\n\\r\\n4\\r\\nhalf\\r\\n')
+                  self.close_connection = True
+                  return
+              if self.path != '/echo':
+                  service, _, query = self.path[1:].partition('?')
+                  token = query != 'bare' and self.headers['Pmesh-Token']
+                  request = urllib.request.Request(f'http://{service}/{query}', body, {'Pmesh-Token': token} if token else {})
+                  try:
+                      body = urllib.request.urlopen(request).read()
+                  except urllib.error.HTTPError as e:
+                      body = f"{e.code} {'Pmesh-Blocked' in e.headers}".encode()
+                  except http.client.IncompleteRead:
+                      body = b'cut short'
+              self.send_response(200)
+              self.send_header('Content-Length', len(body))
+              self.end_headers()
+              self.wfile.write(body)
+      server = http.server.ThreadingHTTPServer(('127.0.0.1', 0), Handler)
+      print(server.server_port)
+      server.serve_forever()
+      """;
+
+  private final Map<String, List<String>> services = new HashMap<>();
+
+  private record Instance(MeshHttpClient client, URI uri, Rig.Running python) {
+    String post(String path, String body) throws Exception {
+      return Rig.post(client, uri.resolve(path), BodyPublishers.ofString(body));
+    }
+  }
+
+  @BeforeEach
+  void startServices(@TempDir Path dir) throws Exception {
+    for (String name : List.of("matcher", "ads", "gateway")) {
+      Enforcer service = mesh.enforcer(name);
+      WebServer server =
+          rig.keep(
+              new WebServer(
+                  dir,
+                  service.credentials(),
+                  new MeshFilter(service)::register,
+                  (request, response) -> {
+                    byte[] body = request.getInputStream().readAllBytes();
+                    if (name.equals("gateway")) {
+                      Zone.current().join(mesh.label("religion"), "table");
+                    }
+                    response
+                        .getOutputStream()
+                        .write(labelled(new String(body, UTF_8)).getBytes(UTF_8));
+                    if (request.getRequestURI().equals("/half")) {
+                      response.flushBuffer();
+                      throw new IOException("the service fails on purpose");
+                    }
+                  }));
+      services.put(name, List.of(server.uri("").getAuthority()));
+    }
+  }
+
+  private Instance start(String service) throws Exception {
+    return start(service, rig.sidecar(mesh, service));
+  }
+
+  private Instance start(String service, Sidecar sidecar) throws Exception {
+    sidecar.proxy(0, services, Map.of());
+    Rig.Running python = rig.python(sidecar.environment(), MODULES, SERVER);
+    URI uri = URI.create("https://127.0.0.1:" + sidecar.serveHttp(Rig.ANY_PORT, python.port()));
+    return new Instance(
+        MeshHttpClient.newBuilder(gateway).service(service, uri).build(), uri, python);
+  }
+
+  @Test
+  void allThatItSendsCarriesAllThatItsServiceHasGotUntilThatIsEmptied() throws Exception {
+    Instance model = start("model");
+    assertThat(request("open", () -> model.post("/ads", "rain"))).isEqualTo("rain [] []");
+    assertThat(request("faith", () -> model.post("/matcher", "quaker")))
+        .isEqualTo("quaker [religion] [religion]");
+    assertThat(request("open", () -> model.post("/ads", "rain"))).isEqualTo("403 True [religion]");
+    assertThat(blockedDestinations()).containsExactly("ads");
+
+    Instance restarted = start("model");
+    assertThat(request("open", () -> restarted.post("/ads", "rain")))
+        .isEqualTo("403 True [religion]");
+
+    mesh.apply(POLICY.replace("model: {", "model: {emptied: 1, "));
+    Instance emptied = start("model");
+    assertThat(request("open", () -> emptied.post("/ads", "rain"))).isEqualTo("rain [] []");
+    assertThat(request("open", () -> model.post("/echo", "rain"))).isEqualTo("rain [religion]");
+  }
+
+  @Test
+  void aStatelessServiceHasALabelForEachRequestWhoseTokenItPassesOn() throws Exception {
+    Instance scorer = start("scorer");
+    assertThat(request("faith", () -> scorer.post("/ads", "quaker")))
+        .isEqualTo("403 True [religion]");
+    assertThat(request("open", () -> scorer.post("/gateway", "ann")))
+        .isEqualTo("ann [religion] [religion]");
+    assertThat(request("open", () -> scorer.post("/ads", "rain"))).isEqualTo("rain [] []");
+    assertThat(request("open", () -> scorer.post("/ads?bare", "rain"))).isEqualTo("403 True []");
+
+    request("open", () -> scorer.post("/gateway?bare", "ann"));
+    assertThat(request("open", () -> scorer.post("/ads", "rain"))).isEqualTo("403 True [religion]");
+    Instance restarted = start("scorer");
+    assertThat(request("open", () -> restarted.post("/ads?bare", "rain"))).isEqualTo("rain [] []");
+  }
+
+  @Test
+  void withOneLabelATokenLowersNothing() throws Exception {
+    Instance job = start("job");
+    assertThat(request("open", () -> job.post("/ads", "rain"))).isEqualTo("rain [] []");
+    request("faith", () -> job.post("/echo", "quaker"));
+    assertThat(request("open", () -> job.post("/ads", "rain"))).isEqualTo("403 True [religion]");
+  }
+
+  @Test
+  void aCarrierCannotHaveASidecar() throws Exception {
+    assertThatThrownBy(() -> rig.sidecar(mesh, "gateway")).hasMessageContaining("not as a carrier");
+
+    Instance model = start("model");
+    assertThat(request("faith", () -> model.post("/echo", "quaker")))
+        .isEqualTo("quaker [religion]");
+    mesh.apply(
+        POLICY.replace(
+            "model: {kind: service, purposes: [matchmaking]",
+            "model: {kind: service, carrier: true"));
+    assertThatThrownBy(() -> request("faith", () -> model.post("/echo", "sikh")))
+        .isInstanceOf(BlockedException.class);
+  }
+
+  @Test
+  void largeAndStreamedBodiesPassWholeAndHalfOnesFail() throws Exception {
+    Instance model = start("model");
+    String large = "0123456789".repeat(300_000);
+    assertThat(request("faith", () -> model.post("/matcher", large).equals(large + " [religion]")))
+        .isEqualTo("true [religion]");
+    assertThatThrownBy(() -> request("open", () -> model.post("/half", "x")))
+        .isInstanceOf(IOException.class);
+    assertThat(request("open", () -> model.post("/matcher?half", "x")))
+        .isIn("cut short [religion]", "502 False [religion]");
+  }
+
+  @Test
+  void aNameThatTheSidecarWasNotGivenIsBlocked() throws Exception {
+    services.remove("ads");
+    Instance model = start("model");
+    assertThat(request("open", () -> model.post("/ads", "rain"))).isEqualTo("403 True []");
+    assertThat(request("open", () -> model.post("/matcher", "rain"))).isEqualTo("rain [] []");
+  }
+
+  @Test
+  void aProgramThatStopsReadingDoesNotHoldUpATightening() throws Exception {
+    Instance model = start("model");
+    Iterable<byte[]> endless = Iterables.cycle(new byte[64 << 10]);
+    var sending =
+        new FutureTask<>(
+            () ->
+                request(
+                    "faith",
+                    () ->
+                        Rig.post(
+                            model.client,
+                            model.uri.resolve("/deaf"),
+                            BodyPublishers.ofByteArrays(endless))));
+    new Thread(sending).start();
+    assertThat(model.python.line()).isEqualTo("deaf");
+    await().atMost(PATIENCE).during(Duration.ofMillis(500)).until(PythonHttpTest::isHandingOver);
+
+    mesh.apply(TIGHTER);
+    await().atMost(PATIENCE).until(() -> !isHandingOver());
+    assertThat(blockedDestinations()).contains("model");
+  }
+
+  private static boolean isHandingOver() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getClassName().equals(Line.class.getName()));
+  }
+
+  @Test
+  void anotherProcessCanNeitherCallThroughItNorTakeItsRequests() throws Exception {
+    Rig.Running own =
+        rig.python(
+            Map.of(),
+            MODULES,
+            """
+        os.environ['http_proxy'] = input()
+        print(urllib.request.urlopen('http://matcher/', b'own').read().decode())
+        input()
+        """);
+    Sidecar sidecar =
+        rig.keep(new Sidecar(mesh.enforcer("model"), Owner.process(own.process().toHandle())));
+    Instance stranger = start("model", sidecar);
+    own.tell(sidecar.environment().get("HTTP_PROXY"));
+    assertThat(own.line()).isEqualTo("own []");
+
+    assertThat(request("faith", () -> stranger.post("/echo", "quaker"))).startsWith("status 502");
+    assertThat(callFromANewProcess(sidecar)).containsExactly("cut off");
+  }
+
+  @Test
+  void inAPodTheProgramIsKnownByItsUser() throws Exception {
+    int uid = (Integer) Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+    for (int user : List.of(uid, uid + 1)) {
+      Sidecar sidecar = rig.keep(new Sidecar(mesh.enforcer("model"), Owner.user(user)));
+      sidecar.proxy(0, services, Map.of());
+      assertThat(callFromANewProcess(sidecar)).containsExactly(user == uid ? "new []" : "cut off");
+    }
+  }
+
+  private List<String> callFromANewProcess(Sidecar sidecar) throws Exception {
+    return rig.python(
+            sidecar.environment(),
+            MODULES,
+            """
+        try:
+            print(urllib.request.urlopen('http://matcher/', b'new').read().decode())
+        except OSError:
+            print('cut off')
+        """)
+        .lines();
+  }
+}

@@ -1,0 +1,266 @@
+package dev.pmesh.sidecar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.kafka.GuardedConsumer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.state.BuiltInDslStoreSuppliers;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** confluent-kafka and Kafka Streams behind a sidecar, between guarded producers and consumers. */
+class StockKafkaClientsTest extends Scenario {
+  private static final String CLIENTS =
+      """
+      from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+      brokers = {'bootstrap.servers': os.environ['KAFKA_BOOTSTRAP_SERVERS']}
+      def read(topic, count):
+          consumer = Consumer({**brokers, 'group.id': topic + str(os.getpid()), 'auto.offset.reset': 'earliest', 'check.crcs': True})
+          consumer.subscribe([topic])
+          records = consumer.consume(count)
+          consumer.close()
+          return records
+      def send(producer, topic, *values, **more):
+          outcomes = set()
+          for value in values:
+              producer.produce(topic, value, on_delivery=lambda error, record: outcomes.add(error.name() if error else 'sent'), **more)
+          producer.flush()
+          print(*outcomes)
+      """;
+
+  private static Broker broker;
+
+  @BeforeAll
+  static void startBroker(@TempDir Path dir) throws IOException {
+    broker = new Broker(dir);
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    broker.close();
+  }
+
+  private Rig.Running python(String service, String script, String... topics) throws Exception {
+    Sidecar sidecar = rig.sidecar(mesh, service);
+    broker.behind(sidecar);
+    return rig.python(sidecar.environment(), "confluent_kafka", CLIENTS + script, topics);
+  }
+
+  /** Sends one batch, with a record from each route that has the route's name as its value. */
+  private String topicWith(String... routes) {
+    String topic = broker.topic("in");
+    Map<String, Object> together = Map.of("linger.ms", 60_000, "compression.type", "gzip");
+    try (var producer =
+        broker.guard(gateway).producer(new StringSerializer(), new StringSerializer(), together)) {
+      for (String route : routes) {
+        try (Scope scope = gateway.enter(route)) {
+          Future<?> unused = producer.send(new ProducerRecord<>(topic, "ann", route));
+        }
+      }
+    }
+    return topic;
+  }
+
+  /** The first records of a topic, each with its categories. */
+  private List<String> read(String topic, int count) {
+    List<String> records = Collections.synchronizedList(new ArrayList<>());
+    try (GuardedConsumer consumer =
+        broker
+            .guard(gateway)
+            .consumer(topic, new StringDeserializer(), new StringDeserializer())
+            .topics(topic)
+            .start(record -> records.add(labelled(record.value())))) {
+      await().atMost(PATIENCE).until(() -> records.size() >= count);
+    }
+    return records;
+  }
+
+  @Test
+  void whatAProgramProducesCarriesWhatItHasConsumed() throws Exception {
+    String out = broker.topic("out");
+    String ads = broker.topic("ads");
+    Rig.Running model =
+        python(
+            "model",
+            """
+        source, out, ads = sys.argv[1:]
+        producer = Producer({**brokers, 'enable.idempotence': True, 'compression.type': 'zstd'})
+        send(producer, ads, 'before')
+        print([(each.key(), each.value(), each.headers()) for each in read(source, 1)])
+        send(producer, ads, 'after')
+        send(producer, out, 'score', None, headers={'trace': 'a'})
+        """,
+            topicWith("faith"),
+            out,
+            ads);
+    assertThat(model.lines())
+        .containsExactly("sent", "[(b'ann', b'faith', None)]", "POLICY_VIOLATION", "sent");
+    assertThat(read(out, 2)).containsExactly("score [religion]", "null [religion]");
+    assertThat(broker.brokers.ends(List.of(ads)).values()).containsExactly(1L);
+    assertThat(blockedDestinations()).containsOnly(ads);
+  }
+
+  @Test
+  void aForbiddenRecordIsAuditedAndSkippedAndTheOthersKeepTheirOffsets() throws Exception {
+    String topic = topicWith("faith", "open", "faith", "town", "birth", "faith");
+    assertThat(
+            python(
+                    "ads",
+                    "for each in read(sys.argv[1], 3): print(each.offset(), each.value().decode())",
+                    topic)
+                .lines())
+        .containsExactly("1 open", "3 town", "4 birth");
+    assertThat(mesh.audit().toString()).contains(topic + "-0@0", topic + "-0@2", topic + "-0@5");
+  }
+
+  @Test
+  void aTransactionCommitsOnlyIfItsRecordsHaveTheLabelOfItsCommit() throws Exception {
+    String out = broker.topic("out");
+    Rig.Running model =
+        python(
+            "model",
+            """
+        source, out = sys.argv[1:]
+        producer = Producer({**brokers, 'transactional.id': out})
+        producer.init_transactions()
+        producer.begin_transaction()
+        send(producer, out, 'first')
+        read(source, 1)
+        try:
+            producer.commit_transaction()
+        except KafkaException as e:
+            print('abort:', e.args[0].txn_requires_abort())
+            producer.abort_transaction()
+        producer.begin_transaction()
+        send(producer, out, 'second')
+        producer.commit_transaction()
+        print(read(out, 1)[0].value().decode())
+        """,
+            topicWith("faith"),
+            out);
+    assertThat(model.lines()).containsExactly("sent", "abort: True", "sent", "second");
+    assertThat(read(out, 1)).containsExactly("second [religion]");
+  }
+
+  @Test
+  void fullBatchesStillFitOnceTheyHaveLabels() throws Exception {
+    Rig.Running model =
+        python(
+            "model",
+            """
+        values = [b'%090d' % i for i in range(30000)]
+        send(Producer({**brokers, 'enable.idempotence': True, 'linger.ms': 60000}), sys.argv[1], *values)
+        print([each.value() for each in read(sys.argv[1], len(values))] == values)
+        """,
+            broker.topic("bulk"));
+    assertThat(model.lines()).containsExactly("sent", "True");
+  }
+
+  @Test
+  void anOffsetsMetadataHasALabelToo() throws Exception {
+    TopicPartition partition = new TopicPartition(topicWith("faith"), 0);
+    List<OffsetAndMetadata> seen = new ArrayList<>();
+    for (String service : List.of("model", "matcher", "ads")) {
+      Map<String, Object> settings =
+          Map.of(
+              "bootstrap.servers",
+              broker.behind(rig.sidecar(mesh, service)),
+              "group.id",
+              partition.topic(),
+              "auto.offset.reset",
+              "earliest",
+              "enable.auto.commit",
+              false);
+      try (var consumer =
+          new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+        if (service.equals("model")) {
+          consumer.assign(List.of(partition));
+          consumer.commitSync(
+              Map.of(
+                  partition,
+                  new OffsetAndMetadata(1, consumer.poll(PATIENCE).iterator().next().value())));
+        }
+        seen.add(consumer.committed(Set.of(partition)).get(partition));
+      }
+    }
+    assertThat(seen)
+        .extracting(each -> each.offset() + " " + each.metadata())
+        .containsExactly("1 faith", "1 faith", "1 ");
+    assertThat(blockedDestinations()).containsOnly("ads");
+  }
+
+  @Test
+  void kafkaStreamsCountsAndRestoresItsStateUnderTheLabel(@TempDir Path dir) throws Exception {
+    String in = topicWith("faith");
+    String out = broker.topic("out");
+    broker.brokers.createTopics(Map.of(in + "-counts-changelog", 1));
+    try (KafkaStreams first = count(in, out, dir.resolve("first"))) {
+      assertThat(read(out, 1)).containsExactly("1 [religion]");
+    }
+    try (var producer =
+        broker.guard(gateway).producer(new StringSerializer(), new StringSerializer())) {
+      request("open", () -> producer.send(new ProducerRecord<>(in, "ann", "rain")).get());
+    }
+    // The service is stateless, so this run has the label only from its changelog and its offsets.
+    try (KafkaStreams second = count(in, out, dir.resolve("second"))) {
+      assertThat(read(out, 1)).containsExactly("2 [religion]");
+    }
+  }
+
+  private KafkaStreams count(String in, String out, Path dir) throws IOException {
+
+    StreamsBuilder builder = new StreamsBuilder();
+    builder.stream(in)
+        .groupByKey()
+        .count(Materialized.as("counts"))
+        .toStream()
+        .mapValues(count -> "" + count)
+        .to(out);
+    Properties settings = new Properties();
+    settings.putAll(
+        Map.of(
+            "bootstrap.servers",
+            broker.behind(rig.sidecar(mesh, "scorer")),
+            "application.id",
+            in,
+            "group.instance.id",
+            "only",
+            "processing.guarantee",
+            "exactly_once_v2",
+            "producer.transaction.timeout.ms",
+            "60000",
+            "state.dir",
+            dir.toString(),
+            "dsl.store.suppliers.class",
+            BuiltInDslStoreSuppliers.InMemoryDslStoreSuppliers.class,
+            "default.key.serde",
+            Serdes.StringSerde.class,
+            "default.value.serde",
+            Serdes.StringSerde.class));
+    KafkaStreams streams = new KafkaStreams(builder.build(), settings);
+    streams.start();
+    return streams;
+  }
+}
