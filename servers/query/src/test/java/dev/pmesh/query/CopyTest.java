@@ -1,8 +1,11 @@
 package dev.pmesh.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.sql.Connection;
@@ -57,13 +60,70 @@ class CopyTest extends OnEngine {
         .doesNotContain("quaker");
     for (String refused :
         List.of(
-            "COPY members FROM STDIN",
+            "COPY members FROM 'members.txt'",
             "COPY members TO 'members.txt'",
             "COPY members TO STDOUT (FORMAT binary)",
             "COPY (INSERT INTO ads_picks VALUES (1) RETURNING id) TO STDOUT")) {
       assertThatThrownBy(() -> ask("matchmaker", refused)).hasMessageContaining("cannot be traced");
     }
     assertThat(direct("SELECT id FROM public.ads_picks")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "CSV HEADER", "(FORMAT csv, DELIMITER '|', NULL '-')", "(FORMAT binary)"})
+  void loadsWhatPostgresHasWritten(String options) throws Exception {
+    try (Connection engine = connect("model");
+        Connection direct = warehouse.admin()) {
+      int first = 100 * options.length();
+      String rows =
+          "SELECT (" + first + " + coalesce(n, 0))::bigint, \"a,b\" FROM " + AWKWARD + " q ORDER BY 1";
+      var bytes = new ByteArrayOutputStream();
+      direct
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY (" + rows + ") TO STDOUT " + options, bytes);
+      assertThat(load(engine, "COPY t_clicks FROM STDIN " + options, bytes.toByteArray()))
+          .isEqualTo(8);
+      assertThat(
+              run(
+                  engine,
+                  "SELECT * FROM t_clicks WHERE id BETWEEN ? AND ? ORDER BY id",
+                  first,
+                  first + 8))
+          .isEqualTo(run(direct, rows));
+    }
+  }
+
+  @Test
+  void aLoadHasItsClientsLabelAndStandsOrFallsAsAWhole() throws Exception {
+    String good = "\\303\\xa9\r\n".repeat(2500);
+    try (Connection engine = connect("model")) {
+      assertThatThrownBy(
+              () ->
+                  load(
+                      engine,
+                      "COPY t_notes (body) FROM STDIN",
+                      (good + "a\tb\n" + good).getBytes(UTF_8)))
+          .hasMessageContaining("2 values for 1 columns");
+      assertThat(run(engine, "SELECT faith FROM members WHERE id = 1")).containsExactly("quaker");
+      assertThat(load(engine, "COPY t_notes (body) FROM STDIN", (good + "\\.\n").getBytes(UTF_8)))
+          .isEqualTo(2500);
+      assertThatThrownBy(() -> load(engine, "COPY ads_picks FROM STDIN", "1".getBytes(UTF_8)))
+          .hasMessageContaining("blocked by policy");
+      assertThat(run(engine, "SELECT body, count(*) FROM t_notes GROUP BY 1"))
+          .containsExactly("é|2500");
+    }
+    assertThatThrownBy(() -> ask("marketer", "SELECT body FROM t_notes"))
+        .hasMessageContaining("blocked by policy");
+  }
+
+  private static long load(Connection connection, String sql, byte[] rows)
+      throws SQLException, IOException {
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn(sql, new ByteArrayInputStream(rows), 7);
   }
 
   private static String copy(Connection connection, String sql) throws SQLException, IOException {

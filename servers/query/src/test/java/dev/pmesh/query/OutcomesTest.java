@@ -27,7 +27,7 @@ class OutcomesTest extends OnEngine {
   void whatIsOnlyUnsupportedIsNotCalledBlocked() {
     for (String sql :
         List.of(
-            "DECLARE c CURSOR FOR SELECT 1",
+            "DECLARE c CURSOR WITH HOLD FOR SELECT 1",
             "CREATE VIEW v AS SELECT 1",
             "CREATE TEMP TABLE t (id int)",
             "LISTEN news",

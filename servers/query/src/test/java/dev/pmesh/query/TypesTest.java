@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.HexFormat;
@@ -64,7 +65,7 @@ class TypesTest extends OnEngine {
       """)
   void binaryFormatsAreThoseOfPostgres(String name, String send, String literal)
       throws SQLException {
-    PgType type = PgType.named(name, PgType.UNSPECIFIED);
+    PgType type = PgType.described(name, Types.OTHER);
     try (Connection admin = warehouse.admin();
         PreparedStatement statement =
             admin.prepareStatement(

@@ -24,7 +24,7 @@ record Argument(PgType type, @Nullable String text) {
       statement.setLong(number, integer);
     } else if (integer != null && type.name().equals("int4") && integer == integer.intValue()) {
       statement.setInt(number, integer.intValue());
-    } else if (type == PgType.UNSPECIFIED) {
+    } else if (type.isInferred()) {
       statement.setObject(number, text, Types.OTHER);
     } else {
       PGobject typed = new PGobject();

@@ -18,7 +18,7 @@ record Columns(List<Replies.Column> described, List<PgType> types) {
     Columns columns = new Columns(new ArrayList<>(), new ArrayList<>());
     int count = result.getColumnCount();
     for (int i = 1; i <= count; i++) {
-      PgType type = PgType.named(result.getColumnTypeName(i), PgType.TEXT);
+      PgType type = PgType.described(result.getColumnTypeName(i), result.getColumnType(i));
       Field field = result.unwrap(RelayedColumns.class).field(i);
       columns.types.add(type);
       columns.described.add(
@@ -32,6 +32,18 @@ record Columns(List<Replies.Column> described, List<PgType> types) {
               formats.isBinary(i - 1, count)));
     }
     return columns;
+  }
+
+  /** The same in other formats. */
+  Columns in(Formats formats) throws SQLException {
+    List<Replies.Column> changed = new ArrayList<>();
+    for (Replies.Column c : described) {
+      boolean binary = formats.isBinary(changed.size(), types.size());
+      changed.add(
+          new Replies.Column(
+              c.name(), c.table(), c.position(), c.oid(), c.size(), c.modifier(), binary));
+    }
+    return new Columns(changed, types);
   }
 
   /** The one column of SHOW. */

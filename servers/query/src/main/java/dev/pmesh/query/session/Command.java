@@ -8,6 +8,7 @@ import dev.pmesh.sql.schema.SchemaQuery;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param verb its main keyword in capitals, after any WITH
  * @param label a guarded client's, still encoded
  * @param brief whether its sender will end the transaction once it has the answer
- * @param copy how to send the rows, if they were asked for with COPY
+ * @param copy the format of the rows, if it is a COPY
  */
 record Command(
     Kind kind,
@@ -37,7 +38,12 @@ record Command(
     WRITE,
     TRANSACTION,
     SETTING,
-    DEALLOCATE
+    DEALLOCATE,
+    /** DECLARE or CLOSE. */
+    CURSOR,
+    FETCH,
+    /** See {@link Definition}. */
+    DEFINITION
   }
 
   static List<Command> parse(String text) {
@@ -55,7 +61,12 @@ record Command(
       if (query.kind != Kind.READ || query.copy != null) {
         throw UntraceableException.unsupported("COPY of anything but a query");
       }
-      return new Command(Kind.READ, query.sql, verb, query.parameters, false, label, brief, copy);
+      Kind kind = Copy.isFromTheClient(tokens) ? Kind.WRITE : Kind.READ;
+      return new Command(kind, query.sql, verb, query.parameters, false, label, brief, copy);
+    }
+    if (tokens.size() == 4 && tokens.is(0, "select", "pg_advisory_unlock_all", "(", ")")) {
+      // A pool sends this to reset a session, which holds no lock between its transactions.
+      return of(Script.splitNative("SELECT '' AS pg_advisory_unlock_all").get(0), label, brief);
     }
     Kind kind =
         switch (verb) {
@@ -64,8 +75,10 @@ record Command(
               Kind.TRANSACTION;
           case "SET" -> tokens.is(1, "transaction") ? Kind.TRANSACTION : Kind.SETTING;
           case "SHOW", "RESET" -> Kind.SETTING;
-          case "DEALLOCATE", "DISCARD" -> Kind.DEALLOCATE;
-          default -> Kind.WRITE;
+          case "DEALLOCATE", "DISCARD", "UNLISTEN" -> Kind.DEALLOCATE;
+          case "DECLARE", "CLOSE" -> Kind.CURSOR;
+          case "FETCH" -> Kind.FETCH;
+          default -> Definition.is(tokens) ? Kind.DEFINITION : Kind.WRITE;
         };
     boolean returning = tokens.find(new Span(0, tokens.size()), "returning") < tokens.size();
     return new Command(
@@ -73,10 +86,22 @@ record Command(
         tokens.toString(),
         verb,
         tokens.parameterCount(),
-        kind == Kind.READ || returning || verb.equals("SHOW"),
+        kind == Kind.READ || kind == Kind.FETCH || returning || verb.equals("SHOW"),
         label,
         brief,
         null);
+  }
+
+  /** The query of a DECLARE, and any other command itself. */
+  Command declared() {
+    if (!verb.equals("DECLARE")) {
+      return this;
+    }
+    Command query = of(Cursor.query(tokens()), label, brief);
+    if (query.kind != Kind.READ || query.copy != null) {
+      throw UntraceableException.unsupported("a cursor for anything but a query");
+    }
+    return query;
   }
 
   boolean commits() {
@@ -97,6 +122,19 @@ record Command(
     return kind == Kind.READ && label == null && SchemaQuery.of(tokens()).isPresent();
   }
 
+  /** Whether it can have no row whatever is stored, as when Spark asks for a table's columns. */
+  boolean onlyProbes() {
+    if (!verb.equals("SELECT") || !sql.endsWith(" 1 = 0")) {
+      return false;
+    }
+    Tokens tokens = tokens();
+    Span before = new Span(1, tokens.size() - 4);
+    return tokens.text(new Span(0, 3)).matches("(?i)select [*1] from")
+        && tokens.is(before.to(), "where")
+        && Stream.of("union", "except", "intersect")
+            .allMatch(word -> tokens.find(before, word) == before.to());
+  }
+
   /** For the short statements that the engine answers itself. */
   Tokens tokens() {
     return Script.splitNative(sql).get(0);
@@ -106,7 +144,7 @@ record Command(
   String tag(long rows) {
     return switch (verb) {
       case "INSERT" -> "INSERT 0 " + rows;
-      case "UPDATE", "DELETE", "COPY" -> verb + " " + rows;
+      case "FETCH", "UPDATE", "DELETE", "COPY" -> verb + " " + rows;
       case "EXPLAIN", "SHOW" -> verb;
       default -> "SELECT " + rows;
     };

@@ -1,10 +1,13 @@
 package dev.pmesh.query.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.query.wire.Budget;
 import dev.pmesh.query.wire.Replies;
+import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Tokens;
 import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
@@ -95,6 +98,9 @@ final class Conversation {
     if (command.kind() == Command.Kind.SETTING) {
       return Columns.text(settings.shown(command.tokens()));
     }
+    if (command.kind() == Command.Kind.FETCH) {
+      return requireNonNull(fetchedBy(command).open()).in(formats);
+    }
     try (PreparedStatement statement = prepare(command, arguments)) {
       ResultSetMetaData columns = ask(statement, statement::getMetaData);
       return columns == null ? null : Columns.of(columns, formats);
@@ -138,12 +144,13 @@ final class Conversation {
     Command command = portal.command;
     switch (command.kind()) {
       case EMPTY -> replies.signal(Replies.Signal.EMPTY_QUERY);
-      case READ, WRITE -> {
-        in(portal, () -> portal.send(limit));
-        if (command.label() != null || client.isPlain()) {
-          transaction.noteTold(portal.zone.label());
-        }
+      case READ, WRITE -> tell(portal, () -> portal.send(limit));
+      case FETCH -> {
+        Portal cursor = fetchedBy(command);
+        tell(cursor, () -> portal.fetch(cursor, limit));
       }
+      case CURSOR -> cursor(portal);
+      case DEFINITION -> replies.complete(define(command));
       case TRANSACTION -> {
         client.receiveChoice(command, zone);
         replies.complete(transaction.control(command));
@@ -153,12 +160,71 @@ final class Conversation {
     }
   }
 
+  private void tell(Portal source, Step sending) throws SQLException {
+    in(source, sending);
+    if (source.command.label() != null || client.isPlain()) {
+      transaction.noteTold(source.zone.label());
+    }
+  }
+
+  /** A portal that Bind has made is a cursor too, and may not have run yet. */
+  private Portal fetchedBy(Command fetch) throws SQLException {
+    Portal cursor = named.portal(Cursor.fetched(fetch.tokens()).name());
+    if (cursor.command.kind() != Command.Kind.READ || !cursor.command.returnsRows()) {
+      throw UntraceableException.unsupported("FETCH from anything but a query");
+    }
+    in(cursor, cursor::open);
+    return cursor;
+  }
+
+  private void cursor(Portal portal) throws SQLException {
+    transaction.requireHealthy();
+    Tokens tokens = portal.command.tokens();
+    if (tokens.is(0, "declare")) {
+      Command query = portal.command.declared();
+      if (!transaction.isExplicit()) {
+        throw new SQLException("DECLARE CURSOR can only be used in transaction blocks", "25P01");
+      }
+      Portal cursor =
+          new Portal(this, query, portal.arguments, Formats.TEXT, new Shape(), portal.bytes);
+      named.add(tokens.name(1), cursor);
+      // That the query has not failed tells something of its rows.
+      tell(
+          cursor,
+          () -> {
+            cursor.open();
+            client.deliver(cursor.zone, out -> {});
+          });
+    } else if (tokens.is(1, "all")) {
+      named.closePortals();
+    } else {
+      named.portal(tokens.name(1));
+      named.closePortal(tokens.name(1));
+    }
+    replies.complete(portal.command.verb() + " CURSOR");
+  }
+
   /** For the write that ends a simple query. As in PostgreSQL, its count follows its commit. */
   void executeAndCommit(Portal portal) throws SQLException {
     portal.holdTag();
     execute(portal, 0);
     transaction.endImplicit();
     in(portal, portal::sendHeldTag);
+  }
+
+  void defineAndCommit(Command command) throws SQLException {
+    String tag = define(command);
+    transaction.endImplicit();
+    replies.complete(tag);
+  }
+
+  private String define(Command command) throws SQLException {
+    Definition change = Definition.of(command.tokens());
+    change.requireOwnedBy(client.name(), zone.gate().policy());
+    client.receive(command, zone);
+    zone.gate().send(zone.gate().target(change.table()).asStore());
+    transaction.define(change);
+    return change.action();
   }
 
   private void setting(Command command) throws SQLException {
@@ -176,6 +242,10 @@ final class Conversation {
 
   private void deallocate(Tokens tokens) throws SQLException {
     transaction.requireHealthy();
+    if (tokens.is(0, "unlisten")) {
+      replies.complete("UNLISTEN");
+      return;
+    }
     int at = tokens.skip(1, "prepare");
     if (tokens.is(0, "discard")) {
       tokens.expect(at, "all");

@@ -24,10 +24,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** How {@code COPY ... TO STDOUT} writes the rows of its query. */
+/** The table and format of a COPY, and how one {@code TO STDOUT} writes its rows. */
 final class Copy {
-  private static final String CONTROLS = "\b\f\n\r\t\013";
-  private static final String ESCAPES = "bfnrtv";
+  static final String CONTROLS = "\b\f\n\r\t\013";
+  static final String ESCAPES = "bfnrtv";
 
   /** The table's name, or empty for a query. */
   private final List<String> table;
@@ -35,15 +35,16 @@ final class Copy {
   /** The columns that are asked for, or empty for all. */
   private final List<String> named;
 
-  private final boolean csv;
-  private final boolean header;
-  private final char delimiter;
-  private final byte[] nothing;
+  final boolean csv;
+  final boolean binary;
+  final boolean header;
+  final char delimiter;
+  final byte[] nothing;
 
   private Copy(
       List<String> table,
       List<String> named,
-      boolean csv,
+      String format,
       boolean header,
       String delimiter,
       String nothing) {
@@ -52,7 +53,8 @@ final class Copy {
     }
     this.table = table;
     this.named = named;
-    this.csv = csv;
+    this.csv = format.equals("csv");
+    this.binary = format.equals("binary");
     this.header = header;
     this.delimiter = delimiter.charAt(0);
     this.nothing = nothing.getBytes(UTF_8);
@@ -100,27 +102,42 @@ final class Copy {
         }
       }
     }
-    return generated
-        ? "SELECT %s FROM %s"
-            .formatted(stored, table.stream().map(Sql::quote).collect(Collectors.joining(".")))
-        : query;
+    return generated ? "SELECT %s FROM %s".formatted(stored, table()) : query;
+  }
+
+  String table() {
+    return table.stream().map(Sql::quote).collect(Collectors.joining("."));
+  }
+
+  static boolean isFromTheClient(Tokens copy) {
+    return !copy.is(1, "(") && copy.is(direction(copy), "from", "stdin");
+  }
+
+  private static int direction(Tokens copy) {
+    int at = copy.is(1, "(") ? 1 : copy.afterDotted(1);
+    return copy.is(at, "(") ? copy.partner(at) + 1 : at;
   }
 
   /** Reads the options, in parentheses or in the older form without. */
   static Copy of(Tokens copy) {
-    int to = copy.is(1, "(") ? 1 : copy.afterDotted(1);
-    to = copy.is(to, "(") ? copy.partner(to) + 1 : to;
-    if (!copy.is(to, "to", "stdout")) {
-      throw UntraceableException.unsupported("COPY, other than TO STDOUT,");
+    int to = direction(copy);
+    if (!copy.is(to, "to", "stdout") && !isFromTheClient(copy)) {
+      throw UntraceableException.unsupported("COPY, other than TO STDOUT or FROM STDIN,");
     }
-    boolean csv = false;
+    String format = "text";
     boolean header = false;
     Map<String, String> texts = new HashMap<>();
     for (int at = to + 2; at < copy.size(); at++) {
       String word = copy.get(at).text();
       switch (word) {
-        case "with", "(", ")", ",", "format", "text" -> {}
-        case "csv", "'csv'" -> csv = true;
+        case "with", "(", ")", ",", "format", "text", "'text'" -> {}
+        case "csv", "'csv'" -> format = "csv";
+        case "binary", "'binary'" -> {
+          if (!isFromTheClient(copy)) {
+            throw UntraceableException.unsupported("COPY with binary");
+          }
+          format = "binary";
+        }
         case "header" -> {
           header = !copy.is(at + 1, "false") && !copy.is(at + 1, "off");
           at += !header || copy.is(at + 1, "true") || copy.is(at + 1, "on") ? 1 : 0;
@@ -135,10 +152,11 @@ final class Copy {
                 : copy.errorAt(at);
       }
     }
+    boolean csv = format.equals("csv");
     return new Copy(
         copy.is(1, "(") ? List.of() : copy.dotted(1),
         copy.is(1, "(") || to == copy.afterDotted(1) ? List.of() : copy.names(copy.afterDotted(1)),
-        csv,
+        format,
         header,
         texts.getOrDefault("delimiter", csv ? "," : "\t"),
         texts.getOrDefault("null", csv ? "" : "\\N"));

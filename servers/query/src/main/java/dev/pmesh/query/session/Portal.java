@@ -1,5 +1,7 @@
 package dev.pmesh.query.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.ResultWithheldException;
@@ -12,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,10 @@ final class Portal {
   private @Nullable ResultSet rows;
   private @Nullable Columns columns;
   private @Nullable SQLWarning warning;
+
+  /** The rows that a write has changed, or that a FETCH has sent. */
+  private long counted;
+
   private boolean copying;
   private boolean done;
   private boolean holdsTag;
@@ -76,10 +83,19 @@ final class Portal {
         with.requireSupported(command);
       }
       with.client.receive(command, zone);
+      Copy copy = command.copy();
+      if (command.onlyProbes()) {
+        statement = with.prepare(command, arguments);
+        columns = promise();
+        return columns;
+      }
+      if (copy != null && command.kind() == Command.Kind.WRITE) {
+        load(copy);
+        return null;
+      }
       boolean creates = command.verb().equals("CREATE");
       Connection connection =
           creates ? with.transaction.standalone() : with.transaction.connection(command);
-      Copy copy = command.copy();
       statement =
           connection.prepareStatement(
               copy == null ? command.sql() : copy.sql(command.sql(), connection));
@@ -95,9 +111,19 @@ final class Portal {
         columns = Columns.of(rows.getMetaData(), formats);
         expected.require(columns);
         warning = with.settings.wantsWarnings() ? rows.getWarnings() : null;
+      } else {
+        counted = statement.getLargeUpdateCount();
       }
     }
     return columns;
+  }
+
+  private void load(Copy copy) throws SQLException {
+    Connection connection = with.transaction.connection(command);
+    PreparedStatement described = connection.prepareStatement(copy.sql(command.sql(), connection));
+    statement = described;
+    Columns loaded = Columns.of(with.ask(described, described::getMetaData), Formats.TEXT);
+    counted = new CopyIn(with, command, copy, zone).load(connection, loaded);
   }
 
   /** Sends at most {@code limit} more rows, or all if that is zero, and then the outcome. */
@@ -108,7 +134,7 @@ final class Portal {
       throw new SQLException("the portal cannot be run again", "55000");
     }
     if (rows == null || shape == null) {
-      String tag = command.tag(statement.getLargeUpdateCount());
+      String tag = command.tag(counted);
       done = true;
       if (holdsTag && !with.client.isForbidden(zone)) {
         heldTag = tag;
@@ -124,9 +150,37 @@ final class Portal {
       }
       return;
     }
-    with.activity.begin(statement, zone, with.settings.timeoutMillis());
+    sendRows(
+        shape,
+        limit <= 0 || command.copy() != null ? Long.MAX_VALUE : limit,
+        count -> done ? command.tag(count) : null);
+  }
+
+  /** As {@link #send}, for a FETCH. The rows are a cursor's, and have the label of its zone. */
+  void fetch(Portal cursor, int limit) throws SQLException {
+    with.transaction.requireHealthy();
+    long wanted = Cursor.fetched(command.tokens()).rows();
+    if (cursor.rows == null || counted == wanted) {
+      with.replies.complete(command.tag(0));
+      return;
+    }
+    Columns shape = requireNonNull(cursor.columns).in(formats);
+    expected.require(shape);
+    cursor.sendRows(
+        shape,
+        Math.min(wanted - counted, limit <= 0 ? Long.MAX_VALUE : limit),
+        count -> {
+          counted += count;
+          return cursor.done || counted == wanted ? command.tag(count) : null;
+        });
+  }
+
+  /** {@code tags} gives the outcome after so many rows, or null if more are to be asked for. */
+  private void sendRows(Columns shape, long limit, LongFunction<@Nullable String> tags)
+      throws SQLException {
+    with.activity.begin(requireNonNull(statement), zone, with.settings.timeoutMillis());
     try {
-      stream(rows, shape, limit <= 0 || command.copy() != null ? Long.MAX_VALUE : limit);
+      stream(requireNonNull(rows), shape, limit, tags);
     } finally {
       with.activity.end();
     }
@@ -150,7 +204,9 @@ final class Portal {
   }
 
   /** Holds one chunk at a time, and checks each when it is sent, not when it was read. */
-  private void stream(ResultSet source, Columns shape, long limit) throws SQLException {
+  private void stream(
+      ResultSet source, Columns shape, long limit, LongFunction<@Nullable String> tags)
+      throws SQLException {
     RelayedRows relayed = source.unwrap(RelayedRows.class);
     RelayedRows.Chunk next = relayed.nextRows(limit, CHUNK_BYTES);
     long count = next.rows().size();
@@ -167,7 +223,7 @@ final class Portal {
     }
     done = next.last();
     List<byte[] @Nullable []> chunk = shape.encode(next.rows());
-    String tag = command.tag(count);
+    String tag = tags.apply(count);
     with.client.deliver(
         zone,
         out -> {
@@ -177,7 +233,7 @@ final class Portal {
           }
           if (holdsTag) {
             heldTag = tag;
-          } else if (done) {
+          } else if (tag != null) {
             out.complete(tag);
           } else {
             out.signal(Replies.Signal.SUSPENDED);

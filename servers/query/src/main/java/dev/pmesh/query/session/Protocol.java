@@ -48,7 +48,9 @@ final class Protocol {
 
   private void query(List<Command> commands) throws SQLException {
     // The guard commits it by itself, where PostgreSQL would undo it if a later one failed.
-    if (commands.size() > 1 && commands.stream().anyMatch(c -> c.verb().equals("CREATE"))) {
+    if (commands.size() > 1
+        && commands.stream()
+            .anyMatch(c -> c.kind() == Command.Kind.WRITE && c.verb().equals("CREATE"))) {
       throw UntraceableException.unsupported("CREATE beside other statements in one message");
     }
     if (commands.isEmpty()) {
@@ -68,7 +70,9 @@ final class Protocol {
     if (command.returnsRows()) {
       with.describe(portal);
     }
-    if (last && command.kind() == Command.Kind.WRITE && !with.transaction.isExplicit()) {
+    if (command.kind() == Command.Kind.DEFINITION && last && !with.transaction.isExplicit()) {
+      with.defineAndCommit(command);
+    } else if (last && command.kind() == Command.Kind.WRITE && !with.transaction.isExplicit()) {
       with.executeAndCommit(portal);
     } else {
       with.execute(portal, 0);
@@ -110,7 +114,7 @@ final class Protocol {
           "08P01");
     }
     if (formats.codes().contains(true)) {
-      inferTypes(statement);
+      inferTypes(statement, false);
     }
     List<Argument> arguments = new ArrayList<>();
     for (PgType type : statement.types()) {
@@ -140,7 +144,7 @@ final class Protocol {
       return;
     }
     Prepared statement = named.statement(message.string());
-    inferTypes(statement);
+    inferTypes(statement, true);
     Columns columns = with.columns(statement.command(), nulls(statement), Formats.TEXT);
     if (columns != null) {
       statement.shape().require(columns);
@@ -166,16 +170,20 @@ final class Protocol {
     replies.signal(Signal.CLOSED);
   }
 
-  private void inferTypes(Prepared statement) throws SQLException {
+  /** Only a client that is {@code told} knows that the bytes of an unknown type are to be text. */
+  private void inferTypes(Prepared statement, boolean told) throws SQLException {
     List<PgType> types = statement.types();
     if (!types.contains(PgType.UNSPECIFIED) || statement.command().parameters() == 0) {
       return;
     }
-    try (PreparedStatement asked = with.prepare(statement.command(), nulls(statement))) {
+    try (PreparedStatement asked = with.prepare(statement.command().declared(), nulls(statement))) {
       ParameterMetaData inferred = with.ask(asked, asked::getParameterMetaData);
       for (int i = 0; i < inferred.getParameterCount(); i++) {
         if (types.get(i) == PgType.UNSPECIFIED) {
-          types.set(i, PgType.named(inferred.getParameterTypeName(i + 1), PgType.UNSPECIFIED));
+          PgType type =
+              PgType.described(
+                  inferred.getParameterTypeName(i + 1), inferred.getParameterType(i + 1));
+          types.set(i, told || !type.isInferred() ? type : PgType.UNSPECIFIED);
         }
       }
     }

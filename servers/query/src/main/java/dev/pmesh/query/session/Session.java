@@ -64,6 +64,8 @@ final class Session {
       case 'C' -> extended(() -> protocol.close(message));
       case 'H' -> link.flush();
       case 'S' -> ready();
+      case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
+
       case 'Q' -> {
         if (!skipping) {
           with.attempt(() -> protocol.query(message));

@@ -210,6 +210,10 @@ final class Settings {
     return get(PERMITTED_ROWS).equals("on");
   }
 
+  boolean isReadOnly() throws SQLException {
+    return get(READ_ONLY).equals("on");
+  }
+
   boolean wantsWarnings() throws SQLException {
     return !Ascii.equalsIgnoreCase(get(MESSAGES), "error");
   }

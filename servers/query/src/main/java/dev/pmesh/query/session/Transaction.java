@@ -1,5 +1,6 @@
 package dev.pmesh.query.session;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.GuardedConnection;
 import dev.pmesh.jdbc.internal.guard.RelayedConnection;
@@ -12,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ final class Transaction {
   private @Nullable Connection connection;
   private boolean explicit;
   private boolean failed;
+  private boolean wrote;
+
+  /** They are made at the commit, as a change of the schema holds up others while it is open. */
+  private final List<Definition> definitions = new ArrayList<>();
 
   /** The label of all that the client has been sent, and may end it by. */
   private Label told = Label.PUBLIC;
@@ -55,14 +61,20 @@ final class Transaction {
 
   /** The same to run a statement. After a write that gives no rows, only its commit may be due. */
   Connection connection(Command command) throws SQLException {
+    wrote |= command.kind() == Command.Kind.WRITE;
     return connection(
         !command.returnsRows()
+            && command.copy() == null
             && command.kind() == Command.Kind.WRITE
             && (!explicit || command.brief()));
   }
 
   private Connection connection(boolean brief) throws SQLException {
     requireHealthy();
+    if (!definitions.isEmpty()) {
+      throw UntraceableException.unsupported(
+          "a statement after CREATE or DROP in one transaction", "commit first");
+    }
     Connection borrowed = borrow();
     RelayedConnection guarded = borrowed.unwrap(RelayedConnection.class);
     guarded.setLongestRest(LONGEST_REST);
@@ -80,6 +92,19 @@ final class Transaction {
     Connection borrowed = connection();
     borrowed.setAutoCommit(alone);
     return borrowed;
+  }
+
+  void define(Definition change) throws SQLException {
+    requireHealthy();
+    if (wrote) {
+      throw UntraceableException.unsupported(
+          "CREATE or DROP after a write or a savepoint", "commit first");
+    }
+    if (settings.isReadOnly()) {
+      throw new SQLException(
+          "cannot execute " + change.action() + " in a read-only transaction", "25006");
+    }
+    definitions.add(change);
   }
 
   private Connection borrow() throws SQLException {
@@ -143,6 +168,7 @@ final class Transaction {
       }
       case "SAVEPOINT", "RELEASE" -> {
         requireExplicit();
+        wrote = true;
         run(connection(), command.sql());
         if (command.verb().equals("SAVEPOINT")) {
           settings.noteSavepoint(savepoint(tokens));
@@ -201,8 +227,17 @@ final class Transaction {
     boolean committed = false;
     try {
       release(commit);
+      if (commit && !definitions.isEmpty()) {
+        try (Connection alone = warehouse.pool().getConnection()) {
+          alone
+              .unwrap(RelayedConnection.class)
+              .changeOwnTables(new ObjectMapper().valueToTree(definitions).toString());
+        }
+      }
       committed = commit;
     } finally {
+      definitions.clear();
+      wrote = false;
       settings.endTransaction(committed);
     }
   }

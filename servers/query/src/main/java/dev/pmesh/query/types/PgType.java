@@ -6,6 +6,7 @@ import dev.pmesh.query.wire.Message;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.DateTimeException;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +22,13 @@ public final class PgType {
 
   /** A parameter whose type is for the warehouse to work out. */
   public static final PgType UNSPECIFIED = new PgType("unknown", Oid.UNSPECIFIED, -1, null);
+
+  /** Any other type, such as an enum. Clients are told that it is text. */
+  private static final PgType OTHER = new PgType(UNSPECIFIED.name, Oid.TEXT, -1, Scalars.TEXT);
+
+  private static final PgType OTHERS =
+      new PgType(
+          UNSPECIFIED.name, Oid.TEXT_ARRAY, -1, new ArrayCodec(Oid.TEXT, Scalars.TEXT).codec());
 
   static {
     define("bool", Oid.BOOL, Oid.BOOL_ARRAY, 1, Scalars.BOOL);
@@ -71,9 +79,16 @@ public final class PgType {
     return type;
   }
 
-  /** The type with this name in PostgreSQL, or else the fallback. */
-  public static PgType named(String name, PgType fallback) {
-    return BY_NAME.getOrDefault(name, fallback);
+  /** What clients are told of the type with this name in PostgreSQL and this number in JDBC. */
+  public static PgType described(String name, int jdbcType) {
+    // Semicolons part the elements of an array of boxes.
+    return BY_NAME.getOrDefault(
+        name, jdbcType == Types.ARRAY && !name.equals("_box") ? OTHERS : OTHER);
+  }
+
+  /** Whether the warehouse must work out a parameter's type. */
+  public boolean isInferred() {
+    return name.equals(UNSPECIFIED.name);
   }
 
   public static PgType withOid(int oid) {

@@ -60,6 +60,11 @@ public final class Message {
     return value;
   }
 
+  /** What has not been read yet. */
+  public ByteBuffer rest() {
+    return body.slice();
+  }
+
   public static String utf8(ByteBuffer bytes) throws SQLException {
     try {
       return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();

@@ -100,6 +100,16 @@ public final class Replies {
     end();
   }
 
+  /** Begins a COPY from the client. */
+  public void copyIn(int columns, boolean binary) {
+    int format = binary ? 1 : 0;
+    begin('G').writeByte(format).writeShort(columns);
+    for (int i = 0; i < columns; i++) {
+      buffer.writeShort(format);
+    }
+    end();
+  }
+
   public void copyData(Consumer<ByteBuf> line) {
     line.accept(begin('d'));
     end();

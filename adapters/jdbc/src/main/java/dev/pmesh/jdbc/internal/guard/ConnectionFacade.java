@@ -199,6 +199,8 @@ final class ConnectionFacade extends Facade {
           Queries.run(physical, check);
         }
       }
+      case "changeOwnTables" ->
+          Queries.run(physical, "SELECT pmesh.change_own(?::jsonb)", arguments[0]);
       case "setTimeZone" -> setTimeZone((String) arguments[0]);
       case "getMetaData" -> {
         return Descriptions.database(physical, session.visibleSchema(), self);

@@ -25,4 +25,7 @@ public interface RelayedConnection extends GuardedConnection {
    * Has the server parse a statement, and do nothing else with it, also in a failed transaction.
    */
   void requireSyntax(String sql) throws SQLException;
+
+  /** Calls {@code pmesh.change_own} with a list in JSON, outside any transaction. */
+  void changeOwnTables(String changes) throws SQLException;
 }

@@ -1,0 +1,62 @@
+package dev.pmesh.query.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.sql.Sql;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+
+/** {@code COPY ... FROM STDIN}, as batches of guarded inserts in the client's transaction. */
+record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
+  private static final int BATCH_ROWS = 1_000;
+  private static final int BATCH_CHARS = 1 << 20;
+
+  /** Loads rows that have the given columns, and counts them. */
+  long load(Connection connection, Columns columns) throws SQLException {
+    List<String> names =
+        columns.described().stream().map(column -> Sql.quote(column.name())).toList();
+    String sql =
+        "INSERT INTO %s (%s) VALUES (%s)"
+            .formatted(
+                copy.table(),
+                String.join(", ", names),
+                String.join(", ", Collections.nCopies(names.size(), "?")));
+    CopiedRows rows =
+        new CopiedRows(copy, columns.types(), with.client.beginCopy(names.size(), copy.binary));
+    try (PreparedStatement insert = connection.prepareStatement(sql)) {
+      return with.ask(insert, () -> load(rows, insert));
+    }
+  }
+
+  private long load(CopiedRows rows, PreparedStatement insert) throws SQLException {
+    long count = 0;
+    long chars = 0;
+    for (List<Argument> row = rows.next(); row != null; row = rows.next()) {
+      Argument.bind(row, insert);
+      insert.addBatch();
+      chars += row.stream().mapToLong(value -> Strings.nullToEmpty(value.text()).length()).sum();
+      if (++count % BATCH_ROWS == 0 || chars > BATCH_CHARS) {
+        store(insert);
+        chars = 0;
+      }
+    }
+    store(insert);
+    return count;
+  }
+
+  /** The client may have read more, on another connection, since the last batch. */
+  private void store(PreparedStatement insert) throws SQLException {
+    with.activity.requireNotCancelled();
+    with.client.receive(command, zone);
+    try {
+      insert.executeBatch();
+    } catch (java.sql.BatchUpdateException e) {
+      throw requireNonNullElse(e.getNextException(), e);
+    }
+  }
+}
