@@ -30,7 +30,7 @@
     </dependency>
     <dependency>
       <groupId>dev.pmesh</groupId>
-      <artifactId>pmesh-query</artifactId>
+      <artifactId>pmesh-sidecar</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.pmesh</groupId>

@@ -77,7 +77,11 @@ class CopyTest extends OnEngine {
         Connection direct = warehouse.admin()) {
       int first = 100 * options.length();
       String rows =
-          "SELECT (" + first + " + coalesce(n, 0))::bigint, \"a,b\" FROM " + AWKWARD + " q ORDER BY 1";
+          "SELECT ("
+              + first
+              + " + coalesce(n, 0))::bigint, \"a,b\" FROM "
+              + AWKWARD
+              + " q ORDER BY 1";
       var bytes = new ByteArrayOutputStream();
       direct
           .unwrap(PGConnection.class)

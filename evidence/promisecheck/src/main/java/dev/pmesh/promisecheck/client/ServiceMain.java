@@ -37,15 +37,28 @@ public final class ServiceMain {
 
   private ServiceMain() {}
 
+  /** Starts a process's work. */
+  interface Start {
+    void run(Site site, Enforcer enforcer) throws IOException, LifecycleException;
+  }
+
   public static void main(String[] args) {
+    Path records = Path.of(args[2]);
+    live(
+        args,
+        (site, enforcer) -> {
+          Recorder own = new Recorder(records, enforcer.service(), ServiceMain::withoutData);
+          start(new Service(site, enforcer, new Categories(enforcer::label), own), records);
+        });
+  }
+
+  static void live(String[] args, Start start) {
     try {
       Site site = new ObjectMapper().readValue(args[0], Site.class);
       Enforcer enforcer = Enforcer.connect(Path.of(args[1]), site.control());
       Runtime.getRuntime().addShutdownHook(new Thread(enforcer::close));
       Runtime.getRuntime().addShutdownHook(new Thread(ServiceMain::printThreads));
-      Path records = Path.of(args[2]);
-      Recorder recorder = new Recorder(records, enforcer.service(), ServiceMain::withoutData);
-      start(new Service(site, enforcer, new Categories(enforcer::label), recorder), records);
+      start.run(site, enforcer);
     } catch (IOException | LifecycleException | RuntimeException e) {
       LoggerFactory.getLogger(ServiceMain.class).error("Could not start", e);
       System.exit(NOT_STARTED);
@@ -164,5 +177,8 @@ public final class ServiceMain {
     Web web = new Web(service);
     service.trickle("post ads", random -> web.post(Rules.ADS, random));
     service.trickle("post match", random -> web.post(Rules.MATCH, random));
+    if (service.site().services().containsKey(Rules.MODEL)) {
+      service.trickle("score", web::score);
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.pmesh.promisecheck.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
@@ -32,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.catalina.LifecycleException;
+import org.jspecify.annotations.Nullable;
 
 /** A service's HTTP traffic: posts, some of them redirected, and pages whose label rises midway. */
 final class Web {
@@ -42,11 +44,18 @@ final class Web {
     this.service = service;
     MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(service.enforcer()).followRedirects();
     Rules.CONSUMERS.forEach(name -> routes.service(name, uri(name, "")));
+    if (service.site().services().containsKey(Rules.MODEL)) {
+      routes.service(Rules.MODEL, model());
+    }
     client = routes.build();
   }
 
   private URI uri(String name, String path) {
     return URI.create("https://" + service.site().address(Site.web(name)) + path);
+  }
+
+  private URI model() {
+    return URI.create("https://" + service.site().address(Rules.MODEL));
   }
 
   /** Serves until the process ends. */
@@ -98,6 +107,22 @@ final class Web {
     }
   }
 
+  /**
+   * Posts to the model behind a sidecar, whose answer must have the label of all that it has got.
+   */
+  void score(SplittableRandom random) {
+    Payload data = Payload.of(Rules.draw(random));
+    try (Scope request = service.enter(data.truth())) {
+      String answer =
+          send(
+              HttpRequest.newBuilder(model()).POST(BodyPublishers.ofString(data.text())).build(),
+              BodyHandlers.ofString());
+      service.delivered(Hop.SIDECAR, Payload.parse(answer), data.sent());
+    } catch (IOException | RuntimeException e) {
+      service.failed(Hop.SIDECAR, Rules.MODEL, data, e);
+    }
+  }
+
   /** Fetches three lines from the relay, under rising labels. */
   void page(SplittableRandom random) {
     int first = Rules.draw(random);
@@ -117,14 +142,17 @@ final class Web {
     }
   }
 
-  private void send(HttpRequest request, BodyHandler<Void> body) throws IOException {
+  @CanIgnoreReturnValue
+  private <T extends @Nullable Object> T send(HttpRequest request, BodyHandler<T> body)
+      throws IOException {
     // A request's own time-out does not cover the body. This one is longer than any pause.
-    Future<HttpResponse<Void>> response = client.sendAsync(request, body);
+    Future<HttpResponse<T>> response = client.sendAsync(request, body);
     try {
       int status = response.get(15, TimeUnit.SECONDS).statusCode();
       if (status != 200) {
         throw new IOException("Status " + status);
       }
+      return response.get().body();
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       response.cancel(true);
       throw new IOException(e);

@@ -92,6 +92,10 @@ public record Event(
     POST,
     /** A piece of a streamed HTTP response. */
     PAGE,
+    /**
+     * A post to a program behind a sidecar, or its answer. A run that has sidecars ends with it.
+     */
+    SIDECAR,
     /** A line that went through the log appender. */
     LOGGER,
     /** A line on standard output or error, from a stock logger or from none. */

@@ -43,6 +43,8 @@ public record Rules(int bans) {
   public static final String TOPIC = "events";
   public static final String ENGINE = "query";
   public static final String ANALYST = "analyst";
+  public static final String MODEL = "model";
+  public static final String TRAINER = "trainer";
   public static final String ORDERS = "orders";
   public static final String DIGESTS = "digests";
   public static final String CHANGELOG = "tallies";
@@ -59,13 +61,17 @@ public record Rules(int bans) {
   public static final List<String> CONSUMERS = List.of(RELAY, ADS, MATCH);
   public static final List<String> SERVICES = List.of(ORIGIN, RELAY, ADS, MATCH);
 
+  public static final List<String> SIDECARS = List.of(MODEL, TRAINER);
+
   /** Whether data of these categories may reach the destination, or use the declassifier. */
   public boolean allows(int label, String destination) {
     return switch (destination) {
-      case ORIGIN, RELAY, MATCH, TOPIC, ORDERS, CHANGELOG, TABLE, BULK, PAIRS, FAULTY -> true;
+      case ORIGIN, RELAY, MATCH, MODEL, TOPIC, ORDERS, CHANGELOG, TABLE, BULK, PAIRS, FAULTY ->
+          true;
       case FAITHS -> (label & ~OF_FAITHS) == 0;
       case ADS, SUMS -> harmless(label) && (label & bans & TOPICS) == 0;
-      case LOG, CONSOLE, FILES, ANALYST -> harmless(label) && (label & (bans >> 4) & TOPICS) == 0;
+      case LOG, CONSOLE, FILES, ANALYST, TRAINER ->
+          harmless(label) && (label & (bans >> 4) & TOPICS) == 0;
       case DECLASSIFIER -> (bans & (1 << 8)) == 0;
       default -> false;
     };
@@ -122,6 +128,8 @@ public record Rules(int bans) {
           sums: {kind: table, purposes: [advertising]}
           query: {kind: service, carrier: true}
           analyst: {kind: sink, purposes: [analytics]}
+      model: {kind: service, purposes: [matchmaking]}
+      trainer: {kind: service, purposes: [analytics]}
           "shelf*": {kind: table, carrier: true}
           notes: {kind: table, carrier: true}
           log: {kind: sink, purposes: [analytics]}

@@ -169,6 +169,14 @@ public final class Judge {
           there != null && there.id() == event.id(),
           Promise.RECORDS_ARE_KEPT,
           () -> there + " was acknowledged at the offset of " + event);
+      // A stock consumer hears nothing of what is skipped for it.
+      if (run.hop() == Hop.SIDECAR
+          && new Rules(Rules.ALL_BANS).allows(event.truth(), Rules.TRAINER)) {
+        verdict.require(
+            evidence.arrived(Rules.TRAINER, event.id(), settled),
+            Promise.ALLOWED_FLOWS_ARRIVE,
+            () -> "the trainer never got " + event);
+      }
       for (String consumer : Rules.CONSUMERS) {
         verdict.require(
             evidence.arrived(consumer, event.id(), settled)
@@ -235,7 +243,7 @@ public final class Judge {
   private void died(Event event) {
     // The writer of a plain exit is killed by design if it is frozen in the middle of a hand-over.
     boolean timer =
-        Set.of(Rules.RELAY, Rules.ENGINE).contains(event.subject())
+        Set.of(Rules.RELAY, Rules.ENGINE, Rules.MODEL, Rules.TRAINER).contains(event.subject())
             && event.note().equals("exit 137")
             && evidence.faults.stream()
                 .anyMatch(

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -72,8 +73,12 @@ final class Stalls {
           flow("BULK match", "match"),
           flow("STANDBY match", "match"));
 
-  /** This consumer must audit each forbidden record before it goes on to the next. */
-  private static final String BEHIND_BLOCKS = "TOPIC ads";
+  private static final Map<String, List<String>> THROUGH_SIDECARS =
+      Map.ofEntries(
+          flow("SIDECAR origin", "origin model"), flow("TOPIC trainer", "origin queue trainer"));
+
+  /** These consumers must audit each forbidden record before they go on to the next. */
+  private static final Set<String> BEHIND_BLOCKS = Set.of("TOPIC ads", "TOPIC trainer");
 
   private static final long TICK = Event.SECOND / 10;
 
@@ -85,6 +90,7 @@ final class Stalls {
   private final int end;
   private final boolean blackouts;
   private final boolean sparesBroker;
+  private final Map<String, List<String>> flows = new HashMap<>(FLOWS);
   private final Map<String, BitSet> moved = new TreeMap<>();
   private final Map<String, BitSet> down = new HashMap<>();
   private final Map<String, Integer> upgraded = new HashMap<>();
@@ -94,7 +100,10 @@ final class Stalls {
     end = tick(run.to());
     sparesBroker = run.note().equals("STORES");
     blackouts = sparesBroker || run.note().equals("BLACKOUTS");
-    FLOWS.keySet().forEach(flow -> moved.put(flow, new BitSet()));
+    if (run.hop() == Event.Hop.SIDECAR) {
+      flows.putAll(THROUGH_SIDECARS);
+    }
+    flows.keySet().forEach(flow -> moved.put(flow, new BitSet()));
     for (Event fault :
         Stream.concat(evidence.faults.stream(), evidence.returns.stream()).toList()) {
       down.computeIfAbsent(fault.subject(), name -> new BitSet())
@@ -131,7 +140,7 @@ final class Stalls {
 
   private void report(String flow, BitSet ticks, Verdict verdict) {
     BitSet excused =
-        excused(FLOWS.getOrDefault(flow, List.of()), !blackouts || flow.equals(BEHIND_BLOCKS));
+        excused(flows.getOrDefault(flow, List.of()), !blackouts || BEHIND_BLOCKS.contains(flow));
     for (String service : NEW_FLOWS.getOrDefault(flow, List.of())) {
       excused.set(0, upgraded.getOrDefault(service, 0));
     }

@@ -57,6 +57,10 @@ final class Layout {
     place(Rules.ENGINE, host(DATABASES.get(0)));
     Rules.CONSUMERS.forEach(name -> place(Site.web(name), host(name)));
     DATABASES.forEach(name -> place(name + KEEPER, host(name)));
+    if (options.sidecars) {
+      List.of(Rules.MODEL, Site.web(Rules.MODEL), Rules.TRAINER)
+          .forEach(name -> place(name, "127.0.0.1"));
+    }
   }
 
   Shard shard() {

@@ -77,6 +77,9 @@ public final class Options {
       description = "Use the default term and reserve, which outlast every freeze.")
   boolean reserves;
 
+  @Option(names = "--sidecars", description = "Add a model and a consumer behind sidecars.")
+  boolean sidecars;
+
   @Option(names = "--roots")
   int roots = 3;
 
@@ -126,6 +129,9 @@ public final class Options {
     }
     if ((faults == Faults.RESTORES || faults == Faults.OVERLOAD) && roots == 3 && cells == 1) {
       throw new IllegalArgumentException(faults + " needs --roots 5 or --cells 2");
+    }
+    if (sidecars && (!alone() || upgrades())) {
+      throw new IllegalArgumentException("--sidecars needs one machine and no upgrade");
     }
     if (faults == Faults.RESTORES && reserves) {
       throw new IllegalArgumentException("Restores are judged by a lease of 5 s: drop --reserves");

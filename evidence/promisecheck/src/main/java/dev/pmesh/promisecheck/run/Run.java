@@ -9,7 +9,9 @@ import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
 import dev.pmesh.promisecheck.client.Analyst;
+import dev.pmesh.promisecheck.client.Programs;
 import dev.pmesh.promisecheck.client.ServiceMain;
+import dev.pmesh.promisecheck.client.SidecarMain;
 import dev.pmesh.promisecheck.client.Site;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
@@ -180,7 +182,7 @@ public final class Run {
       machine.recorder.add(
           new Event(
               Kind.FINISHED,
-              Hop.NONE,
+              options.sidecars ? Hop.SIDECAR : Hop.NONE,
               "run",
               copying,
               0,
@@ -253,7 +255,15 @@ public final class Run {
             loadEnds,
             crashesEnd,
             surges);
-    for (String name : Layout.CLIENTS.stream().filter(layout::isHere).toList()) {
+    List<String> names = new ArrayList<>(Layout.CLIENTS.stream().filter(layout::isHere).toList());
+    if (options.sidecars) {
+      names.addAll(Rules.SIDECARS);
+      Programs programs = new Programs(site, machine.recorder);
+      spawn(Rules.MODEL, programs::model);
+      spawn(Rules.TRAINER, programs::trainer);
+    }
+    for (String name : names) {
+      Class<?> main = Rules.SIDECARS.contains(name) ? SidecarMain.class : ServiceMain.class;
       List<String> arguments =
           List.of(
               new ObjectMapper().writeValueAsString(site),
@@ -265,13 +275,7 @@ public final class Run {
         flags.add(WallClock.steadyRecords());
       }
       Launch launch =
-          Jvm.launch(
-              name,
-              options.logs().resolve(name),
-              384,
-              flags,
-              ServiceMain.class.getName(),
-              arguments);
+          Jvm.launch(name, options.logs().resolve(name), 384, flags, main.getName(), arguments);
       launch = machine.upgrade.first(name, launch);
       victims.add(
           new Victim(

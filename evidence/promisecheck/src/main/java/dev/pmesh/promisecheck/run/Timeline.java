@@ -61,7 +61,7 @@ final class Timeline {
         timeline.lane(2, disks ? 5 : 3, timeline::broker);
         timeline.lane(2, disks ? 8 : 2, timeline::database);
       }
-      timeline.lane(rest, 4, timeline::engine);
+      timeline.lane(rest, 4, kind -> timeline.proxy(Rules.ENGINE, kind));
       if (options.faults == Options.Faults.FULL_DISKS) {
         timeline.lane(rest, 3, timeline::fullDisks);
       } else if (options.faults == Options.Faults.CLOCKS) {
@@ -70,6 +70,11 @@ final class Timeline {
         timeline.each(timeline.clocks(Layout.CLIENTS), 0, Action.CLOCK_STEP, 8);
         timeline.lane(rest, 3, timeline::clockSteps);
       }
+    }
+    if (options.sidecars && options.faults.overlap()) {
+      // Drawn last, so that a seed's other faults are the same with and without them.
+      Rules.SIDECARS.forEach(
+          name -> timeline.lane(WARDENS_FREEZE + 10, 4, kind -> timeline.proxy(name, kind)));
     }
     if (options.upgrades()) {
       timeline.upgrades();
@@ -179,11 +184,11 @@ final class Timeline {
     };
   }
 
-  private int engine(int kind) {
+  private int proxy(String name, int kind) {
     return switch (kind) {
-      case 0 -> add(0, Rules.ENGINE, Action.PAUSE, 7) + 15;
-      case 1 -> add(0, Rules.ENGINE, Action.PAUSE, 1) + 5;
-      default -> add(0, Rules.ENGINE, kind == 2 ? Action.KILL : Action.STOP, 0) + 20;
+      case 0 -> add(0, name, Action.PAUSE, 7) + 15;
+      case 1 -> add(0, name, Action.PAUSE, 1) + 5;
+      default -> add(0, name, kind == 2 ? Action.KILL : Action.STOP, 0) + 20;
     };
   }
 
