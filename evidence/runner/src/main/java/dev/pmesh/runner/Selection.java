@@ -73,7 +73,7 @@ final class Selection {
 
   /** Whether a job uses {@code ./pmesh} or the published libraries. */
   boolean needsCommand() {
-    return parts.contains(Tree.STARTER) || parts.contains(Tree.WORKLOADS);
+    return Stream.of(Tree.STARTER, Tree.SIDECARS, Tree.WORKLOADS).anyMatch(parts::contains);
   }
 
   List<Job> jobs(boolean lint) throws IOException {
@@ -85,11 +85,10 @@ final class Selection {
               ".ci/lint",
               String.join(",", parts.stream().filter(Tree::isModule).toList())));
     }
-    if (parts.contains(Tree.MODELS)) {
-      jobs.add(script(Tree.MODELS, Tree.MODELS + "/check"));
-    }
-    if (parts.contains(Tree.STARTER)) {
-      jobs.add(script(Tree.STARTER, Tree.STARTER + "/check"));
+    for (String part : List.of(Tree.MODELS, Tree.STARTER, Tree.SIDECARS)) {
+      if (parts.contains(part)) {
+        jobs.add(script(part, part + "/check"));
+      }
     }
     if (parts.contains(Tree.WORKLOADS)) {
       try (Stream<Path> files = Files.list(tree.root().resolve(Tree.WORKLOADS))) {

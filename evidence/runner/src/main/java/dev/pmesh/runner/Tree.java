@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 record Tree(Path root, Map<String, List<String>> parts) {
   static final String MODELS = "evidence/spec";
   static final String STARTER = "examples/starter";
+  static final String SIDECARS = "examples/sidecar";
   static final String WORKLOADS = "workloads";
   static final String STAND_IN = "evidence/tidewell";
   static final String COMMAND = "tools/cli";
@@ -34,12 +35,13 @@ record Tree(Path root, Map<String, List<String>> parts) {
         (module, needs) -> needs.stream().filter(folders::containsKey).map(folders::get).toList());
     parts.put(MODELS, List.of());
     parts.put(STARTER, List.of(COMMAND, "adapters/grpc", "packaging/bom"));
+    parts.put(SIDECARS, List.of(COMMAND));
     parts.put(WORKLOADS, List.of(STAND_IN));
     return new Tree(root, parts);
   }
 
   static boolean isModule(String part) {
-    return !Set.of(MODELS, STARTER, WORKLOADS).contains(part);
+    return !Set.of(MODELS, STARTER, SIDECARS, WORKLOADS).contains(part);
   }
 
   /** The parts whose checks can notice a change to these files. */

@@ -1,0 +1,3 @@
+CREATE TABLE members (name text PRIMARY KEY, city text, faith text);
+CREATE TABLE audience (name text);
+INSERT INTO members VALUES ('ann', 'Oslo', 'quaker');
