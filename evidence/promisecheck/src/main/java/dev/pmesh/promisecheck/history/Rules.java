@@ -128,8 +128,8 @@ public record Rules(int bans) {
           sums: {kind: table, purposes: [advertising]}
           query: {kind: service, carrier: true}
           analyst: {kind: sink, purposes: [analytics]}
-      model: {kind: service, purposes: [matchmaking]}
-      trainer: {kind: service, purposes: [analytics]}
+          model: {kind: service, purposes: [matchmaking]}
+          trainer: {kind: service, purposes: [analytics]}
           "shelf*": {kind: table, carrier: true}
           notes: {kind: table, carrier: true}
           log: {kind: sink, purposes: [analytics]}
