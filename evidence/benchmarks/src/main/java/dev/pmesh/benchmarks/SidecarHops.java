@@ -59,8 +59,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * evidence/benchmarks/sidecar} runs it.
  */
 public final class SidecarHops {
-  private static final int WARM_UP = 5000;
-  private static final int SAMPLES = 5000;
+  private static final int WARM_UP = Integer.getInteger("samples", 5000);
+  private static final int SAMPLES = WARM_UP;
   private static final String BODY = "x".repeat(200);
   private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
   private static final MethodDescriptor.Marshaller<StringValue> TEXT =

@@ -1,6 +1,5 @@
 package dev.pmesh.query;
 
-import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.exits.Peer;
@@ -49,8 +48,7 @@ public final class QueryEngine implements AutoCloseable {
 
   private final EventLoopGroup network =
       new MultiThreadIoEventLoopGroup(NETWORK_THREADS, NioIoHandler.newFactory());
-  private final GuardedDataSource guard;
-  private final HikariDataSource pool;
+  private final Warehouse database;
   private final Sessions sessions;
   private final ChannelFuture bound;
 
@@ -65,9 +63,15 @@ public final class QueryEngine implements AutoCloseable {
     warehouse.setBinaryTransfer(false);
     warehouse.setBinaryTransferDisable("point,box");
     warehouse.setMaxResultBuffer(Long.toString(portionLimit(connections)));
-    guard = new GuardedDataSource(enforcer, warehouse);
-    pool = new HikariDataSource(Pools.settings("warehouse", guard, connections));
-    sessions = new Sessions(admission, new Warehouse(pool, portionLimit(connections)));
+    database =
+        new Warehouse(
+            () -> new GuardedDataSource(enforcer, warehouse),
+            guard -> Pools.settings("warehouse", guard, connections),
+            portionLimit(connections));
+    if (tls != null) {
+      database.pool();
+    }
+    sessions = new Sessions(admission, database);
     Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
 
     bound =
@@ -165,7 +169,6 @@ public final class QueryEngine implements AutoCloseable {
     bound.channel().close().awaitUninterruptibly();
     sessions.close();
     network.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
-    pool.close();
-    guard.close();
+    database.close();
   }
 }

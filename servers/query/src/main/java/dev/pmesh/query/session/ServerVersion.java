@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import javax.sql.DataSource;
 
 /**
  * The warehouse's version, by which clients choose their SQL. Only a first session waits for it.
@@ -21,16 +20,16 @@ final class ServerVersion {
 
   private static final Duration FRESH = Duration.ofMinutes(1);
 
-  private final DataSource warehouse;
-  private final LoadingCache<DataSource, Map<String, String>> known;
+  private final Warehouse warehouse;
+  private final LoadingCache<Warehouse, Map<String, String>> known;
 
-  ServerVersion(DataSource warehouse, Executor background) {
+  ServerVersion(Warehouse warehouse, Executor background) {
     this.warehouse = warehouse;
-    CacheLoader<DataSource, Map<String, String>> loader =
+    CacheLoader<Warehouse, Map<String, String>> loader =
         new CacheLoader<>() {
           @Override
-          public Map<String, String> load(DataSource source) throws SQLException {
-            try (Connection connection = source.getConnection()) {
+          public Map<String, String> load(Warehouse source) throws SQLException {
+            try (Connection connection = source.pool().getConnection()) {
               DatabaseMetaData server = connection.getMetaData();
               int major = server.getDatabaseMajorVersion();
               int minor = server.getDatabaseMinorVersion();

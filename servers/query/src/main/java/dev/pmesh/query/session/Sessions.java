@@ -49,7 +49,7 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
   public Sessions(Admission admission, Warehouse warehouse) {
     this.admission = admission;
     this.warehouse = warehouse;
-    this.version = new ServerVersion(warehouse.pool(), threads);
+    this.version = new ServerVersion(warehouse, threads);
     Future<?> unused =
         supervisor.scheduleWithFixedDelay(
             Chores.lasting(
