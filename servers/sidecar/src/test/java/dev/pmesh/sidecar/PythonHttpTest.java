@@ -11,7 +11,6 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
-import dev.pmesh.sidecar.program.Line;
 import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.testkit.WebServer;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -215,17 +213,11 @@ class PythonHttpTest extends Scenario {
                             BodyPublishers.ofByteArrays(endless))));
     new Thread(sending).start();
     assertThat(model.python.line()).isEqualTo("deaf");
-    await().atMost(PATIENCE).during(Duration.ofMillis(500)).until(PythonHttpTest::isHandingOver);
+    await().atMost(PATIENCE).during(Duration.ofMillis(500)).until(() -> isRunning("Line.handOver"));
 
     mesh.apply(TIGHTER);
-    await().atMost(PATIENCE).until(() -> !isHandingOver());
+    await().atMost(PATIENCE).until(() -> !isRunning("Line.handOver"));
     assertThat(blockedDestinations()).contains("model");
-  }
-
-  private static boolean isHandingOver() {
-    return Thread.getAllStackTraces().values().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(frame -> frame.getClassName().equals(Line.class.getName()));
   }
 
   @Test

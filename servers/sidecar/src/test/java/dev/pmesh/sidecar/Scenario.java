@@ -8,6 +8,7 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.TestMesh;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
@@ -77,6 +78,13 @@ abstract class Scenario {
 
   final String labelled(Object value) {
     return value + " " + mesh.policy().categories(Zone.current().label());
+  }
+
+  /** Whether some thread is in a method, given as Class.method. */
+  static boolean isRunning(String method) {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.toString().contains("." + method + "("));
   }
 
   final List<String> blockedDestinations() {

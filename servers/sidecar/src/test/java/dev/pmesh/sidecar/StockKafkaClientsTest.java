@@ -136,6 +136,25 @@ class StockKafkaClientsTest extends Scenario {
   }
 
   @Test
+  void aWithdrawalStopsARecordThatWasAlreadyScreened() throws Exception {
+    mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {\"topic:t-*\": key}\n");
+    String topic = topicWith("faith");
+    try (var producer =
+        broker.guard(gateway).producer(new StringSerializer(), new StringSerializer())) {
+      for (char member : "abcdefghijkl".toCharArray()) {
+        request("town", () -> producer.send(new ProducerRecord<>(topic, "" + member, "Oslo")));
+      }
+    }
+    mesh.stallAudit();
+    Rig.Running ads =
+        python("ads", "print(b''.join(each.key() for each in read(sys.argv[1], 11)))", topic);
+    await().atMost(PATIENCE).until(() -> isRunning("Denial.await"));
+    mesh.withdraw("c", "ads");
+    mesh.restoreAudit();
+    assertThat(ads.lines()).containsExactly("b'abdefghijkl'");
+  }
+
+  @Test
   void aTransactionCommitsOnlyIfItsRecordsHaveTheLabelOfItsCommit() throws Exception {
     String out = broker.topic("out");
     Rig.Running model =

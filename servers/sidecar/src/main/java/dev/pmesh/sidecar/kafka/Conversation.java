@@ -139,12 +139,14 @@ final class Conversation {
       }
     } else if (request instanceof FetchRequestData wanted) {
       Zone zone = newZone();
-      handOver(header, new Fetch(proxy, labels, zone).ask(header, wanted, broker), zone);
+      Fetch fetch = new Fetch(proxy, labels, zone);
+      ByteBuffer answer = bytes(header, fetch.ask(header, wanted, broker));
+      line.handOver(program, zone, answer, fetch.lastCheck());
     } else if (request instanceof OffsetFetchRequestData) {
       var offsets = (OffsetFetchResponseData) broker.ask(header, request);
       Zone zone = newZone();
       new OffsetNotes(proxy).open(offsets, zone);
-      handOver(header, offsets, zone);
+      line.handOver(program, zone, bytes(header, offsets));
     } else if (request instanceof EndTxnRequestData end
         && !proxy.transactions.mayEnd(end, program)) {
       line.write(
@@ -163,10 +165,6 @@ final class Conversation {
 
   private Zone newZone() {
     return program.gate().open(Label.PUBLIC, "Kafka", null);
-  }
-
-  private void handOver(RequestHeader header, ApiMessage response, Zone zone) throws IOException {
-    line.handOver(program, zone, bytes(header, response));
   }
 
   /** Puts the sidecar in the brokers' place. */

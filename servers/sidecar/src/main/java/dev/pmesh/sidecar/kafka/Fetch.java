@@ -20,10 +20,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -61,6 +63,7 @@ final class Fetch {
   private final Gate gate;
   private final LabelReader labels;
   private final Zone zone;
+  private final Set<Label> given = new HashSet<>();
   private Label joined = Label.PUBLIC;
   private long bytes;
 
@@ -124,6 +127,21 @@ final class Fetch {
       Uninterruptibles.sleepUninterruptibly(Conversation.PAUSE);
     }
     return response;
+  }
+
+  /**
+   * The answer's label names only a few members, so its check can miss a withdrawal since the
+   * screening. This one refuses then. Null if there can be none.
+   */
+  @Nullable Runnable lastCheck() {
+    if (given.size() < 2 || !gate.lastPolicy().consent().isUsed()) {
+      return null;
+    }
+    return () -> {
+      if (!given.stream().allMatch(gate.self().under(gate.policy())::letsThrough)) {
+        throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();
+      }
+    };
   }
 
   private List<Part> screen(Topic topic, PartitionData partition, long from) {
@@ -248,6 +266,7 @@ final class Fetch {
       if (outcome == null) {
         zone.join(each.label, each.record.topic());
         kept.add(each.record);
+        given.add(each.label);
       }
     }
     out.write(Batches.thinned(part.batch, kept, part.lastOffset));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,9 +46,20 @@ public final class Line {
    * @throws FlowException if the program may not have them
    */
   public void handOver(Peer program, Zone zone, ByteBuffer bytes) throws IOException {
+    handOver(program, zone, bytes, null);
+  }
+
+  /** The same for a message that is read only when whole, with a check before its last byte. */
+  public void handOver(Peer program, Zone zone, ByteBuffer bytes, @Nullable Runnable lastCheck)
+      throws IOException {
     HandOver handOver = program.handOver(zone, zone.label(), stuck -> cut());
     try (handOver) {
       handOver.require();
+      if (lastCheck != null) {
+        write(bytes.duplicate().limit(bytes.limit() - 1));
+        lastCheck.run();
+        bytes.position(bytes.limit() - 1);
+      }
       write(bytes);
     } catch (IOException e) {
       handOver.require();
