@@ -3,6 +3,7 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.kafka.GuardedKafka;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,7 +31,7 @@ public final class Gateway {
             var post = HttpRequest.newBuilder(model).POST(BodyPublishers.ofString(words[2]));
             client.send(post.build(), BodyHandlers.discarding());
           }
-        } catch (FlowException e) {
+        } catch (FlowException | IOException e) {
           System.out.println(e.getMessage());
         }
       }

@@ -21,6 +21,7 @@ final class Scripts {
           "unguarded.sql",
           "epoch.sql",
           "catalog.sql",
+          "own.sql",
           "returns.sql",
           "bypass.sql",
           "fills.sql",

@@ -45,7 +45,7 @@ import org.postgresql.util.ServerErrorMessage;
 public final class QueryClient implements AutoCloseable {
   private static final int CONNECTIONS = 16;
   private static final int FETCH_ROWS = 1_000;
-  private static final Set<String> CHANGES_ROWS = Set.of("insert", "update", "delete");
+  private static final Set<String> CHANGES_ROWS = Set.of("insert", "update", "delete", "merge");
   private static final Set<String> OUTLASTS_A_CALL =
       Set.of(
           "begin",

@@ -119,11 +119,12 @@ class EverydayToolsTest extends Scenario {
             async with asyncpg.create_pool(url, min_size=1, max_size=1) as pool:
                 await pool.execute('INSERT INTO t_visits (feel, feels) VALUES ($1, $2)', 'calm', ['calm', 'cross'])
                 print(await pool.copy_records_to_table('t_visits', columns=['member', 'feel'], records=[(2, 'cross')]))
+                print(await pool.execute('MERGE INTO t_visits USING (VALUES (9)) v (n) ON id = n WHEN NOT MATCHED THEN INSERT (id) VALUES (n)'))
                 print(await pool.fetchval('SELECT feels FROM t_visits WHERE feel = $1', 'calm'))
                 print(await pool.fetchval('SELECT member FROM t_visits WHERE feel = ANY ($1)', ['cross']))
         asyncio.run(main())
         """);
-    assertThat(model.lines()).containsExactly("COPY 1", "['calm', 'cross']", "2");
+    assertThat(model.lines()).containsExactly("COPY 1", "MERGE 1", "['calm', 'cross']", "2");
   }
 
   @Test

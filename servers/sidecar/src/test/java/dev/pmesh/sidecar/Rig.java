@@ -90,13 +90,16 @@ final class Rig implements AutoCloseable {
       Map<String, String> environment, String modules, String script, String... arguments)
       throws Exception {
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")), "Python is not installed");
-    String imports = "import os, sys, " + modules + "\nprint('imported')\n";
+    String imports =
+        "try: import os, sys, "
+            + modules
+            + "\nexcept ImportError: print('missing')\nprint('imported')\n";
     Running python =
         start(
             environment,
             Lists.asList(
                 "/usr/bin/python3", "-uc", ObjectArrays.concat(imports + script, arguments)));
-    assumeTrue(python.line() != null, "Python lacks one of " + modules);
+    assumeTrue(!"missing".equals(python.line()), "Python lacks one of " + modules);
     return python;
   }
 

@@ -144,7 +144,7 @@ record Command(
   String tag(long rows) {
     return switch (verb) {
       case "INSERT" -> "INSERT 0 " + rows;
-      case "FETCH", "UPDATE", "DELETE", "COPY" -> verb + " " + rows;
+      case "FETCH", "UPDATE", "MERGE", "DELETE", "COPY" -> verb + " " + rows;
       case "EXPLAIN", "SHOW" -> verb;
       default -> "SELECT " + rows;
     };

@@ -26,7 +26,7 @@ final class Portal {
   private static final int FETCH_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 64 << 10;
 
-  private static final Set<String> CHANGES_ROWS = Set.of("INSERT", "UPDATE", "DELETE");
+  private static final Set<String> CHANGES_ROWS = Set.of("INSERT", "UPDATE", "DELETE", "MERGE");
 
   final Command command;
   final Zone zone;
