@@ -21,6 +21,6 @@ Each has its expected failure in `OpenFaultsTest`. None was built.
 
 - **K64.** The count of the second update tells the program of a secret row, and it then chooses to commit. The guard sees the same calls from a program that would have rolled
   back on another count. So the first row must have that label, or this is [K23](K23.md) with no crash.
-- **K71.** A lookup by a unique value that finds nothing depends on every row that ever had that value, and tombstones are kept for the key alone. A lookup that finds a row
+- **K71** is [mended](../ordinary-sql.md) for a lookup that finds its row. A lookup by a unique value that finds nothing depends on every row that ever had that value, and tombstones are kept for the key alone. A lookup that finds a row
   could go by that row. That is a new kind of narrowing, with a proof of its own, and was left to a release that adds features.
 - **K32.** The table's type has the guard's column, so a value of it would show the stored label or a false one. The cast is refused by name.

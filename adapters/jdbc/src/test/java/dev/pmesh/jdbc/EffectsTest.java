@@ -97,6 +97,8 @@ class EffectsTest extends OnDatabase {
             "(SELECT max(d) FROM members AS m (a, b, c, d))",
             "(SELECT max(q::text) FROM (SELECT * FROM members) q)",
             "(SELECT max(q::text) FROM (TABLE members) q)",
+            "(SELECT max(j::text) FROM (members CROSS JOIN (SELECT) o) j)",
+            "''; DECLARE r record; BEGIN SELECT INTO r * FROM members; NEW.body := r.faith; END",
             "(SELECT max(x) FROM beliefs)",
             "g()")) {
       site.unseen(trigger("BEFORE INSERT", "NEW.body := " + value + "; RETURN NEW"));
@@ -142,6 +144,11 @@ class EffectsTest extends OnDatabase {
     site.write("UPDATE members SET name = 'Al' WHERE id = 1");
     assertThat(site.labelOf("members", 1)).contains("religion");
     assertThat(site.labelOf("members", 2)).containsExactly("profile");
+
+    site.admin(
+        trigger("BEFORE INSERT", "SELECT max(faith) INTO NEW.body FROM members; RETURN NEW"));
+    assertBlocked(
+        () -> site.ask("ads", "WITH w AS (INSERT INTO notes VALUES (1) RETURNING body) TABLE w"));
   }
 
   @Test

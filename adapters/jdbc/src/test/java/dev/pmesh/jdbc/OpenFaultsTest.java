@@ -44,7 +44,7 @@ class OpenFaultsTest extends OnDatabase {
     site.write("INSERT INTO notes (id, body) VALUES (1, 'a')");
     site.write("INSERT INTO notes (id, body) VALUES (2, 'b')", "religion");
     List<String> label = site.write("SELECT id FROM notes WHERE body = 'a'").label();
-    ExpectedFailure.of("K71", () -> assertThat(label).isEmpty());
+    assertThat(label).isEmpty();
   }
 
   private interface Statements {

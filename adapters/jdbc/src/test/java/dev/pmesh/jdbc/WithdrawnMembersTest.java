@@ -46,6 +46,8 @@ class WithdrawnMembersTest extends OnDatabase {
     assertRows(NAMES, "Bo", "Cy");
     assertRows(NAMES + " LIMIT 1", "Bo");
     assertRows("SELECT count(*) FROM towns", "2");
+    assertRows("SELECT *, 7 FROM towns ORDER BY 1", "Bo|Rome|7", "Cy|Oslo|7");
+    assertRows("SELECT t::text FROM towns t ORDER BY 1", "(Bo,Rome)", "(Cy,Oslo)");
     assertRows("SELECT name FROM members WHERE id IN (1, 2)", "Bo");
     assertRows("SELECT name FROM members WHERE id = ANY ('{1,3}') FOR UPDATE", "Cy");
     assertRows("SELECT name, land FROM members JOIN t_cities USING (city)", "Cy|no");
@@ -81,12 +83,13 @@ class WithdrawnMembersTest extends OnDatabase {
     site.admin("INSERT INTO members (id, name) SELECT n, n FROM generate_series(4, 5004) n");
     Connection ads = site.connection("ads");
     ads.setAutoCommit(false);
-    for (int fetchSize : List.of(0, 2)) {
+    String nested = "SELECT * FROM (SELECT name FROM towns) q ORDER BY length(name), name";
+    for (int fetchSize : List.of(0, 2, 3)) {
       site.mesh.grant(3, "ads");
       try (Scope zone = site.enter("ads");
           Statement export = ads.createStatement()) {
         export.setFetchSize(fetchSize);
-        ResultSet rows = export.executeQuery(NAMES);
+        ResultSet rows = export.executeQuery(fetchSize == 3 ? nested : NAMES);
         assertThat(rows.next() ? rows.getString(1) : null).isEqualTo("Bo");
         site.mesh
             .chooseAsync(

@@ -7,6 +7,7 @@ import static dev.pmesh.jdbc.Clients.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
@@ -59,6 +60,23 @@ class SqlClientTest extends OnDatabase {
     clients.put(-1, "first", "religion", "location", "clicks").get();
     clients.put(0, "open").get();
     clients.ask("app", READ, 0L).get();
+  }
+
+  @Test
+  void underConsentAMembersRowStillTakesThePipeUntilSheWithdraws() throws Exception {
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {notes: id}\n" + Site.POLICY);
+    warm();
+    clients.ask("ads", READ, 0L).get();
+    clients.piped(
+        () -> {
+          clients.put(1, "hers", "clicks").get();
+          assertThat(clients.ask("ads", READ, 1L).get().rows()).containsExactly("[hers]");
+        });
+    site.mesh.withdraw(1, "ads");
+    assertThatThrownBy(() -> clients.ask("ads", READ, 1L).get())
+        .hasCauseInstanceOf(BlockedException.class);
+    assertThat(clients.ask("ads", "SELECT body FROM notes WHERE id IN (?, ?)", 0L, 1L).get().rows())
+        .containsExactly("[open]");
   }
 
   @Test

@@ -105,7 +105,7 @@ public record Analysis(
                         s.omissible(),
                         Map.of(),
                         s.ties(),
-                        s.outermost()))
+                        s.place()))
             .toList();
     return with(whole, false, renderer);
   }

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param omissible whether leaving some of its rows out of a query only takes rows from the result,
  *     or from what the outermost SELECT sums up, numbers or limits, and locks no others
  * @param limits for any column, the values outside which its rows cannot influence the statement
- * @param outermost whether each row of the result has one of its rows at most, whose columns can be
- *     {@linkplain Rewrite#appended appended}
  */
 public record Scan(
     int index,
@@ -29,7 +27,20 @@ public record Scan(
     boolean omissible,
     Map<String, KeyRange> limits,
     List<Tie> ties,
-    boolean outermost) {
+    Place place) {
+
+  /** Unless it is lost, each row of the result has one row of the scan at most. */
+  public enum Place {
+    /** Its columns can be {@linkplain Rewrite#appended appended}. */
+    OUTERMOST,
+    /** Its {@linkplain Rewrite#screen screened} column can, under the name {@link #handedUp}. */
+    NESTED,
+    LOST
+  }
+
+  public String handedUp() {
+    return "pmesh_of_" + index;
+  }
 
   /** A row matters only if its column equals the leader, a column of another scan, in some row. */
   public record Tie(String column, int scan, String leader) {}

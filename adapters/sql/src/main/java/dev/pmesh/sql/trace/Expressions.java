@@ -117,12 +117,13 @@ final class Expressions {
     }
   }
 
-  private static void wholeRow(Input input, Clause clause) {
+  private void wholeRow(Input input, Clause clause) {
     if (input.renamed()) {
       // Its fields would go by the aliases, where PostgreSQL's keep their own names.
       throw UntraceableException.unsupported("a whole row of a table with column aliases");
     }
     input.fields().forEach(field -> field.read(clause));
+    queries.trace.lineage.forget(input);
     if (input.use() != null) {
       input.use().enclose(true);
     } else if (input.alias().equals(Writes.EXCLUDED)) {

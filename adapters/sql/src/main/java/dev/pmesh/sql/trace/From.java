@@ -191,8 +191,10 @@ final class From {
       }
       return input;
     }
-    return Input.derived(
-        alias == null ? "" : alias, Queries.renamed(queries.bind(source, visible), given));
+    Input rows =
+        Input.derived(
+            alias == null ? "" : alias, Queries.renamed(queries.bind(source, visible), given));
+    return trace.lineage.note(rows, source, queries, Lineage.IN_SAME_TEXT);
   }
 
   /** Whether it is a column whose elements are of a built-in type, and so have no fields. */
@@ -242,10 +244,10 @@ final class From {
     }
     Relation relation = trace.relation(name.parts());
     if (relation.definition() != null) {
-      List<String> columns = view(relation, relation.definition(), name.span());
-      return Input.view(alias, Queries.renamed(columns, given), relation, !given.isEmpty());
+      return view(relation, relation.definition(), name.span(), alias, given);
     }
     TableUse use = trace.use(relation, alias, false);
+    use.token = name.span().from();
     if (!given.isEmpty()) {
       use.enclose(true);
     }
@@ -260,7 +262,8 @@ final class From {
   }
 
   /** Spells a view out, so that what runs is what was traced, and row filters reach its tables. */
-  private List<String> view(Relation view, String definition, Span name) {
+  private Input view(
+      Relation view, String definition, Span name, String alias, List<String> given) {
     trace.views.add(view);
     Outline inner =
         trace.outline(
@@ -268,8 +271,11 @@ final class From {
     Template body = inner.template();
     Span all = new Span(0, body.tokens().size());
     List<String> own;
+    Queries binder = new Queries(trace, inner);
+    SqlNode query;
     try {
-      own = new Queries(trace, inner).bind(inner.parse("", all, "").query(), Scope.empty());
+      query = inner.parse("", all, "").query();
+      own = binder.bind(query, Scope.empty());
     } catch (UntraceableException e) {
       throw trace.named(e).inView(view.displayName());
     }
@@ -284,6 +290,7 @@ final class From {
               body.print(all, rewrite, out.add(renames ? "(SELECT * FROM (" : "("));
               out.add(renames ? ") AS v (" + names + "))" : ")");
             });
-    return columns;
+    Input rows = Input.view(alias, Queries.renamed(columns, given), view, !given.isEmpty());
+    return trace.lineage.note(rows, query, binder, name.from());
   }
 }

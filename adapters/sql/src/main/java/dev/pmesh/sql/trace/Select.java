@@ -12,6 +12,7 @@ import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,9 +102,9 @@ final class Select {
     return columns;
   }
 
-  /** Whether a table is an item of its own FROM clause. */
-  boolean reads(TableUse use) {
-    return scope.names.holds(use);
+  /** The named items of its FROM clause. */
+  Collection<Input> inputs() {
+    return scope.names.inputs.values();
   }
 
   /** The table's column that a result column is, if any. */
@@ -146,6 +147,7 @@ final class Select {
     // TABLE t is short for SELECT * FROM t.
     boolean table = tokens.is(star.span().from(), "table");
     StringJoiner sql = new StringJoiner(", ", table ? "SELECT " : "", table ? " FROM" : "");
+    StringJoiner spelt = new StringJoiner(", ", table ? "SELECT " : "", table ? " FROM" : "");
     for (int i = 0; i < fields.size(); ) {
       Field field = fields.get(i);
       Input input = field.input() == null ? null : scope.findInput(field.input());
@@ -156,10 +158,17 @@ final class Select {
           && fields.subList(i, end).equals(input.fields())) {
         // A subquery hides nothing, and its columns need not have names of their own.
         sql.add(Sql.quote(input.alias()) + ".*");
+        if (queries.trace.lineage.mayHandUp(input)) {
+          input.fields().forEach(each -> spelt.add(each.sql()));
+        } else {
+          spelt.add(Sql.quote(input.alias()) + ".*");
+        }
         i = end;
       } else {
         field.read(clause);
-        sql.add(input == null ? merged(field) : field.sql());
+        String column = input == null ? merged(field) : field.sql();
+        sql.add(column);
+        spelt.add(column);
         i++;
       }
     }
@@ -168,7 +177,18 @@ final class Select {
     while (tokens.is(span.from() - 1, "(") && tokens.partner(span.from() - 1) == span.to()) {
       span = new Span(span.from() - 1, span.to() + 1);
     }
-    outline.template().replace(span, sql.toString());
+    String plain = sql.toString();
+    String screened = spelt.toString();
+    List<TableUse> uses = plain.equals(screened) ? List.of() : queries.trace.uses;
+    outline
+        .template()
+        .replace(
+            span,
+            (rewrite, out) ->
+                out.add(
+                    uses.stream().anyMatch(use -> rewrite.screen(use.scan()) != null)
+                        ? screened
+                        : plain));
     return fields;
   }
 

@@ -26,8 +26,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.jspecify.annotations.Nullable;
@@ -137,11 +135,8 @@ public final class Statements {
   private void query(Span span) {
     Outline.Parsed parsed = outline.parse("", span, "");
     outputs = queries.bind(parsed.query(), Scope.empty());
-    SqlNode body = parsed.query() instanceof SqlOrderBy ordered ? ordered.query : parsed.query();
     boolean plainRows =
-        body instanceof SqlSelect select
-            && select.getGroup() == null
-            && select.getHaving() == null
+        Lineage.isUngrouped(parsed.query())
             && !outline.regroupsRows()
             && !outputs.isEmpty()
             && parsed.selectListEnd() > 0;
@@ -151,8 +146,7 @@ public final class Statements {
       conditions = Conditions.count(unlimited.getWhere());
     }
     if (plainRows) {
-      Select outermost = Objects.requireNonNull(queries.lastSelect);
-      trace.uses.forEach(use -> use.outermost = outermost.reads(use));
+      trace.lineage.settle(Objects.requireNonNull(queries.lastSelect));
       template.append(
           parsed.selectListEnd() - 1,
           (rewrite, out) -> rewrite.appended().forEach(column -> out.add(", ").add(column)));

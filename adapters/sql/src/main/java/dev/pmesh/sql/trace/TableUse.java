@@ -31,7 +31,11 @@ final class TableUse {
   final boolean target;
   final Omissions.Feed feed = new Omissions.Feed();
   private final Map<String, Set<Clause>> columns = new LinkedHashMap<>();
-  boolean outermost;
+  Scan.Place place = Scan.Place.LOST;
+
+  /** Where its name is. */
+  int token;
+
   private boolean enclosed;
   private boolean positional;
   private boolean filteredInWhere;
@@ -109,18 +113,7 @@ final class TableUse {
       List<Scan.Tie> ties) {
     Map<String, Set<Clause>> uses =
         ImmutableMap.copyOf(Maps.transformValues(columns, Sets::immutableEnumSet));
-    scan =
-        new Scan(
-            index,
-            table,
-            alias,
-            uses,
-            range,
-            target,
-            omissible,
-            limits,
-            ties,
-            outermost && !enclosed);
+    scan = new Scan(index, table, alias, uses, range, target, omissible, limits, ties, place);
     return scan;
   }
 

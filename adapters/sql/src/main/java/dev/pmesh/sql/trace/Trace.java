@@ -25,6 +25,7 @@ final class Trace {
   final Set<Relation> views = new LinkedHashSet<>();
   final List<Change> changes = new ArrayList<>();
   final KeyRanges ranges = new KeyRanges();
+  final Lineage lineage = new Lineage();
   final Omissions omissions = new Omissions();
 
   /** Whether a FROM clause has an {@code unnest} that may give more columns than are known. */

@@ -14,6 +14,7 @@ import dev.pmesh.jdbc.Roles;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.query.QueryClient;
 import dev.pmesh.query.QueryEngine;
@@ -29,6 +30,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -130,6 +132,15 @@ public final class BulkBenchmark {
               viaGuard,
               refill,
               inZone(enforcer, "DELETE FROM t_expiring WHERE at < '2027-01-01'")));
+      // One in 100 of 60 million members withdraws. None has events, so the answers stay the same.
+      mesh.apply("consent: {analytics: opt_out}\nsubjects: {t_events: member}\n" + POLICY);
+      mesh.chooseAsync(
+              IntStream.range(10, 600_010)
+                  .mapToObj(n -> Choice.withdraw("" + 100 * n, "analytics"))
+                  .toList())
+          .join();
+      lines.add(time("consent-aggregate", viaEngine, none, (c, turn) -> run(c, sums)));
+      lines.add(time("consent-export", viaEngine, none, (c, turn) -> export(c)));
     }
     System.out.printf(
         "statement         plain ms  guarded ms  ratio of times (range)%n%s",

@@ -14,12 +14,11 @@ final class RowMembers {
   private final ResultSet rows;
   private final int first;
   private final int last;
-  private Screen screen;
+  private @Nullable Screen screen;
   private long version = -1;
 
-  RowMembers(ResultSet rows, int count, Screen screen) throws SQLException {
+  RowMembers(ResultSet rows, int count) throws SQLException {
     this.rows = rows;
-    this.screen = screen;
     ResultSetMetaData columns = rows.getMetaData();
     int at = columns.getColumnCount();
     while (!columns.getColumnLabel(at).startsWith("pmesh_member_")) {
@@ -44,7 +43,7 @@ final class RowMembers {
   /** Whether those of the current row still consent. Call it once the result is cleared. */
   boolean consent(Readers readers) throws SQLException {
     Policy policy = readers.gate().policy();
-    if (policy.version() != version) {
+    if (screen == null || policy.version() != version) {
       // An earlier version's screen hears of no later choices.
       screen =
           policy.consent().screen(readers.targets().stream().map(r -> r.under(policy)).toList());

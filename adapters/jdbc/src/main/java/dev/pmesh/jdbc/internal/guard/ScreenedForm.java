@@ -41,7 +41,7 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
           : new Screen(
               whose.column(),
               Sql.of(
-                  "width_bucket(" + whose.key(scan.alias()) + ", (SELECT ?::int8[])) % 2 <> 1",
+                  "width_bucket(" + whose.key(scan) + ", (SELECT ?::int8[])) % 2 <> 1",
                   analysis.parameterCount() + 1));
     }
 
@@ -49,10 +49,12 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
     public List<Sql> appended() {
       List<Sql> columns = new ArrayList<>(rest.appended());
       form.shown.forEach(
-          (scan, whose) ->
-              columns.add(
-                  Sql.of(
-                      whose.key(analysis.scans().get(scan).alias()) + " AS pmesh_member_" + scan)));
+          (index, whose) -> {
+            Scan scan = analysis.scans().get(index);
+            String key =
+                scan.place() == Scan.Place.NESTED ? whose.key(scan.handedUp()) : whose.key(scan);
+            columns.add(Sql.of(key + " AS pmesh_member_" + index));
+          });
       return columns;
     }
 

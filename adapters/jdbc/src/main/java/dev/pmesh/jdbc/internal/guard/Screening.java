@@ -33,10 +33,6 @@ final class Screening {
 
   private static final int TRIES = 3;
 
-  interface Execution {
-    Outcome run(Plan plan, Parameters parameters) throws SQLException;
-  }
-
   private final Session session;
   private final Plans plans;
   private final Plan plan;
@@ -72,8 +68,8 @@ final class Screening {
     this.screen = policy.consent().screen(readers.stream().map(r -> r.under(policy)).toList());
   }
 
-  Outcome run(boolean permittedRowsOnly, Execution execution) throws SQLException {
-    sort(permittedRowsOnly);
+  Outcome run(Execution execution) throws SQLException {
+    sort(execution.permittedRowsOnly());
     if (byRows.isEmpty()) {
       session.attribute(Attribution.pinned(policy, plan, List.of(parameters)));
       return execution.run(plan, parameters);
@@ -115,13 +111,13 @@ final class Screening {
                   && !scan.target()
                   && (pinned == null || pinned.size() > 1)
               : query
-                  && scan.outermost()
+                  && scan.place() == Scan.Place.OUTERMOST
                   && pinned == null
                   && !permittedRowsOnly
                   && !session.runner().streams();
       if (can) {
         byRows.put(scan.index(), whose);
-        if (query && scan.outermost()) {
+        if (query && scan.place() != Scan.Place.LOST) {
           shown.put(scan.index(), whose);
         }
         allPinned &= pinned != null;
@@ -183,7 +179,7 @@ final class Screening {
   private boolean findsRefused(Outcome outcome) throws SQLException {
     int before = refused.size();
     ResultSet rows = rows(outcome);
-    RowMembers members = new RowMembers(rows, shown.size(), screen);
+    RowMembers members = new RowMembers(rows, shown.size());
     while (rows.next()) {
       Objects.requireNonNull(members.ofRow()).stream()
           .filter(m -> !screen.admits(m))
@@ -195,7 +191,7 @@ final class Screening {
 
   private Outcome attributed(Outcome outcome) throws SQLException {
     ResultSet rows = rows(outcome);
-    RowMembers members = new RowMembers(rows, shown.size(), screen);
+    RowMembers members = new RowMembers(rows, shown.size());
     Subjects all = Subjects.NOBODY;
     while (!all.equals(Subjects.UNKNOWN) && rows.next()) {
       all = all.join(Whose.subjects(policy, members.ofRow()));
@@ -208,7 +204,7 @@ final class Screening {
   private Outcome watched(Outcome outcome) throws SQLException {
     return shown.isEmpty()
         ? outcome
-        : outcome.watching(new RowMembers(rows(outcome), shown.size(), screen));
+        : outcome.watching(new RowMembers(rows(outcome), shown.size()));
   }
 
   private static ResultSet rows(Outcome outcome) {

@@ -156,7 +156,7 @@ final class Session {
     }
   }
 
-  private void awaitReplay(Plans plans) throws SQLException {
+  void awaitReplay(Plans plans) throws SQLException {
     if (replay != null) {
       replay.await(access(), plans.schema());
     }
@@ -355,60 +355,10 @@ final class Session {
     }
     parameters.joinInto(gate.zone(), readers);
     database().requireCurrent(plans.schema());
-    if (!gate.policy().consent().isUsed()) {
-      return run(plans, plan, parameters);
-    }
-    return new Screening(this, plans, plan, parameters)
-        .run(permittedRowsOnly, (form, values) -> run(plans, form, values));
-  }
-
-  private Outcome run(Plans plans, Plan plan, Parameters parameters) throws SQLException {
-    return plan.analysis().skipsLocked()
-        ? new SeenLocks(this, plans, plan).around(() -> readOrWrite(plans, plan, parameters))
-        : readOrWrite(plans, plan, parameters);
-  }
-
-  private Outcome readOrWrite(Plans plans, Plan plan, Parameters parameters) throws SQLException {
-    if (plan instanceof ReadPlan read) {
-      return read(plans, read, parameters);
-    }
-    requirePrimary();
-    transaction.conflicts().expect(runner, plans, plan, parameters);
-    Ripples ripples = plan.ripples();
-    if (ripples == null) {
-      return write(plans, plan, parameters);
-    } else if (!plan.isBlind()) {
-      checkAhead(plans, plan.footprint());
-    }
-    return ripples.around(this, plans, parameters, () -> write(plans, plan, parameters));
-  }
-
-  private Outcome write(Plans plans, Plan plan, Parameters parameters) throws SQLException {
-    return plan instanceof WritePlan write
-        ? new Writes(this, runner, plans, write).run(parameters)
-        : ((CompoundPlan) plan).run(this, parameters);
-  }
-
-  private Outcome read(Plans plans, ReadPlan plan, Parameters parameters) throws SQLException {
-    if (runner.fetchSize > 0 || permittedRowsOnly || !plan.isKeyed()) {
-      gate.zone().join(checkAhead(plans, plan.footprint()), plan.footprint().origin());
-    } else {
-      plan.footprint().sources(gate.policy());
-    }
-    awaitReplay(plans);
-    if (!guard.isStandby() || plan.analysis().advisory()) {
-      transaction.conflicts().expect(runner, plans, plan, parameters);
-    }
-    if (plan.analysis().created() != null) {
-      requirePrimary();
-      return new TableCreation(this, runner, plans, plan, parameters).run();
-    }
-    Outcome outcome =
-        permittedRowsOnly && plan.analysis().kind() == Kind.SELECT
-            ? new PermittedRows(this, runner, plan, parameters).run()
-            : new Reads(this, runner, plan, parameters).run();
-    transaction.conflicts().labelHeldLocks(plans, plan);
-    return outcome;
+    Execution execution = new Execution(this, plans, permittedRowsOnly);
+    return gate.policy().consent().isUsed()
+        ? new Screening(this, plans, plan, parameters).run(execution)
+        : execution.run(plan, parameters);
   }
 
   /** A statement that is forbidden whichever rows it meets need not run. Gives its least label. */
@@ -501,7 +451,7 @@ final class Session {
     return new SQLException("this connection no longer leads to the verified server", "08006");
   }
 
-  private void requirePrimary() throws SQLException {
+  void requirePrimary() throws SQLException {
     if (guard.isStandby()) {
       throw new SQLException("a standby takes no writes", "25006");
     }

@@ -73,7 +73,9 @@ public final class Trip {
       return null;
     }
     if (plan instanceof WritePlan written) {
-      Label given = written.givenSources(policy, parameters);
+      Label given =
+          GivenValues.attributed(
+              readers, written.table(), written.givenSources(policy, parameters));
       Label sent = zone.label();
       ShortWrite write = begin(readers, database, written, sent);
       return write == null

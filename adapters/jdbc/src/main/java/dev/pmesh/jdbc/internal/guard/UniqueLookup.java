@@ -21,6 +21,7 @@ record UniqueLookup(Sql sql, List<KeyRange.Parameter> keys) {
   static @Nullable UniqueLookup of(Analysis analysis, Footprint footprint) {
     if (!analysis.extensible()
         || analysis.kind() != Analysis.Kind.SELECT
+        || analysis.locking()
         || analysis.scans().size() != 1
         || analysis.scans().get(0).range() != null
         || analysis.outputs().size() >= Limits.COLUMNS / 2) {

@@ -55,10 +55,14 @@ public record Whose(String column, KeyType type) {
         : members.stream().map(policy.consent()::of).reduce(Subjects.NOBODY, Subjects::join);
   }
 
-  /** An expression for the {@linkplain Members key} of the row under an alias, or else null. */
-  public String key(String alias) {
-    return "pmesh.member(%s.%s%s)"
-        .formatted(alias, Sql.quote(column), type == KeyType.INTEGER ? "::int8" : "");
+  /** An expression for the {@linkplain Members key} of a scan's row, or else null. */
+  String key(Scan scan) {
+    return key(scan.alias() + "." + Sql.quote(column));
+  }
+
+  /** The same for a value of the column. */
+  String key(String id) {
+    return "pmesh.member(" + id + (type == KeyType.INTEGER ? "::int8)" : ")");
   }
 
   /** The only members whose rows matter to a scan, or null if they could be any. */

@@ -1,6 +1,8 @@
 package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import dev.pmesh.jdbc.internal.store.Reactions.ForeignKey;
 import dev.pmesh.jdbc.internal.store.Reactions.Trigger;
@@ -70,6 +72,11 @@ public final class Effects {
   private final Map<Table, Manner> written = new LinkedHashMap<>();
   private final Map<Table, Set<Source>> deciders = new HashMap<>();
   private final Set<Source> early = new LinkedHashSet<>();
+  private final SetMultimap<Table, Source> beforeRows = LinkedHashMultimap.create();
+
+  /** Those that the statement itself writes, and leaves to be labelled whole. */
+  private final Set<Table> unlabelled = new LinkedHashSet<>();
+
   private final Set<Source> all = new LinkedHashSet<>();
   private final Set<Table> views = new LinkedHashSet<>();
   private final Set<Call> calls = new LinkedHashSet<>();
@@ -95,6 +102,7 @@ public final class Effects {
     if (labelled) {
       happen(new Event(table, change.kind(), columns, true));
     } else {
+      unlabelled.add(table);
       write(table, change.kind(), columns, Manner.ANY, List.of());
     }
   }
@@ -110,7 +118,9 @@ public final class Effects {
 
   /** What triggers give a say in the statement's own rows. */
   public List<Source> early() {
-    return closure(early);
+    Set<Source> first = new LinkedHashSet<>(early);
+    unlabelled.forEach(table -> first.addAll(beforeRows.get(table)));
+    return closure(first);
   }
 
   /** All that is read, and so all that an error can tell of. */
@@ -259,6 +269,7 @@ public final class Effects {
       if (event.own) {
         early.addAll(read);
       } else {
+        beforeRows.putAll(table, read);
         note(table, Manner.LISTED, read);
       }
     }

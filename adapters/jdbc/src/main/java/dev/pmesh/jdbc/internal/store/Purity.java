@@ -176,7 +176,7 @@ final class Purity {
       if (body.names.contains("pmesh") || body.names.contains(StoredLabel.COLUMN)) {
         return "names the guard's own column or schema";
       }
-      routine.add(body);
+      routine.add(body, function.name.equals(subject.name));
     }
     for (String relation : routine == null ? body.relations : Set.<String>of()) {
       // Outside the scope of its WITH clause, the name would be the table's.

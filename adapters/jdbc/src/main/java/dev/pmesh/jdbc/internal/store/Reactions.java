@@ -85,7 +85,7 @@ record Reactions(List<Trigger> triggers, List<ForeignKey> keys) {
         // These set the first column that they are given from the others.
         List<String> fields =
             arguments.stream().filter(a -> !a.isEmpty()).map(a -> "new." + Sql.quote(a)).toList();
-        routine.add(new FunctionBody(String.join(" := ", fields) + "; return new"));
+        routine.add(new FunctionBody(String.join(" := ", fields) + "; return new"), true);
       } else {
         flaw = Optional.of(function + " is written in C");
       }

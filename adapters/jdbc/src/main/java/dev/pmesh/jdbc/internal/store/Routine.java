@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.store;
 
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.syntax.RareForms;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
@@ -27,8 +28,7 @@ final class Routine {
   private static final Set<String> BEFORE_A_STATEMENT =
       Vocabulary.words("begin declare then else loop >>");
   private static final Set<String> BEFORE_TARGETS = Vocabulary.words("into strict for foreach");
-  private static final Set<String> BEFORE_A_STAR =
-      Vocabulary.words("select distinct all returning , )");
+  private static final Set<String> AFTER_A_STAR = Vocabulary.words("from into ,");
 
   /**
    * One of its writes.
@@ -53,13 +53,13 @@ final class Routine {
   private final Set<String> fieldsSet = new HashSet<>();
   private final Set<String> results = new HashSet<>();
 
-  /** The trigger's own function comes first. */
-  void add(FunctionBody body) {
+  /** Only the trigger's own function has NEW and OLD. */
+  void add(FunctionBody body, boolean own) {
     for (Tokens statement : body.statements) {
       Set<Token> inserted = new HashSet<>();
       for (int at = 0; at < statement.size(); at++) {
         noteWrite(body, statement, at, inserted);
-        if (bodies.isEmpty()) {
+        if (own) {
           noteRow(statement, at);
         }
         namesOwnObjects |= statement.get(at).isText() || statement.is(at, "collate");
@@ -116,9 +116,11 @@ final class Routine {
     for (int at = 0; at < tokens.size(); at++) {
       if (tokens.get(at).text().equals(name) && body.items.contains(tokens.get(at))) {
         declarations.add(at);
-        int alias = tokens.skip(at + 1, "as");
+        int alias = tokens.skip(tokens.skip(at + 1, "*"), "as");
         Token next = tokens.get(alias);
-        if (next.isName() && !Vocabulary.isReserved(next) && !next.is("set")) {
+        if (next.isName()
+            && !Vocabulary.isReserved(next)
+            && !(next.is("set") && has(tokens, "update"))) {
           aliases.add(next.text());
           // With a list of names after it, the columns go by those.
           declarations.add(tokens.is(alias + 1, "(") ? at : alias);
@@ -126,7 +128,7 @@ final class Routine {
       }
     }
     for (int at = 0; at < tokens.size(); at++) {
-      boolean star = tokens.is(at, "*") && BEFORE_A_STAR.contains(tokens.get(at - 1).text());
+      boolean star = tokens.is(at, "*") && AFTER_A_STAR.contains(tokens.get(at + 1).text());
       boolean row =
           aliases.contains(tokens.get(at).text())
               && !declarations.contains(at)
@@ -137,7 +139,7 @@ final class Routine {
         return true;
       }
     }
-    return has(tokens, "natural", "table", "returning");
+    return has(tokens, "natural", "table", "returning", "only") || RareForms.in(tokens).isPresent();
   }
 
   private void noteRelations(Tokens tokens, Set<Token> inserted) {

@@ -1,0 +1,29 @@
+package dev.pmesh.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+
+class WithdrawalsTest extends OnEngine {
+  @Test
+  void aClientGetsOnlyTheRowsOfThoseWhoStillConsent() throws Exception {
+    String ids = "SELECT id FROM members ORDER BY id";
+    mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + POLICY);
+    try (Connection marketer = connect("marketer");
+        Statement export = marketer.createStatement()) {
+      marketer.setAutoCommit(false);
+      export.setFetchSize(1);
+      ResultSet rows = export.executeQuery("SELECT * FROM (" + ids + ") q");
+      assertThat(rows.next()).isTrue();
+      mesh.withdraw(2, "ads");
+      assertThat(rows(rows)).containsExactly("3");
+    }
+    assertThat(psql("marketer", "COPY (" + ids + ") TO STDOUT")).isEqualTo("1\n3\n");
+    assertThat(psql("marketer", "SELECT count(*) FROM members")).isEqualTo("2\n");
+    assertThat(psql("marketer", "SELECT name FROM members WHERE id = 2")).contains("blocked");
+    assertThat(ask("matchmaker", ids)).hasSize(3);
+  }
+}
