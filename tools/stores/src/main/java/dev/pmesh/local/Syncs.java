@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -44,6 +45,8 @@ public final class Syncs {
           for (Path path = left.poll(); path != null; path = left.poll()) {
             try (FileChannel file = FileChannel.open(path)) {
               file.force(true);
+            } catch (NoSuchFileException deleted) {
+              // Nothing of it is left to lose.
             }
           }
           return true;

@@ -23,6 +23,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.Uuid;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
 /** The process of one Kafka node: {@code CLUSTER INDEX FOLDER CREDENTIALS ADDRESS...}. */
 public final class BrokerMain {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
+
+  /** By so long after it began to serve, a broker has caught up with its clients. */
+  private static final int RUSH_SECONDS = 20;
 
   /** Open until the process ends, as a shutdown hook still writes the journal. */
   private static @Nullable FileChannel folderLock;
@@ -76,6 +81,7 @@ public final class BrokerMain {
     NewDisks disks = new NewDisks(cluster.brokers().size(), index, logs);
     disks.markIfNew();
     format(cluster, index, logs);
+    Loading.install();
     GroupCommit commit = GroupCommit.start(logs);
     RetentionClock.start(logs, Time.SYSTEM);
     MarkerHook.install();
@@ -115,6 +121,7 @@ public final class BrokerMain {
     status.reached(Stage.VOTING);
     AtomicBoolean whole = new AtomicBoolean();
     KafkaNode node = KafkaNode.of(config, commit);
+    Loading.holdMetrics();
     OwnSession.keep(node.broker());
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stop(node, heirs, whole.get()), "broker-stop"));
@@ -141,6 +148,12 @@ public final class BrokerMain {
     serving.set(true);
     node.broker().startup();
     status.reached(Stage.SERVING);
+    CompletableFuture.delayedExecutor(RUSH_SECONDS, TimeUnit.SECONDS, StatusPort.CALLS)
+        .execute(
+            () -> {
+              syncSnapshots();
+              Loading.showMetrics();
+            });
     if (cluster.brokers().size() > 1) {
       Fitness.watch(node, controller);
       DiskProbe.start(logs.resolveSibling("."), health);
@@ -157,6 +170,7 @@ public final class BrokerMain {
   }
 
   private static void stop(KafkaNode node, Heirs heirs, boolean whole) {
+    syncSnapshots();
     node.stop();
     try {
       if (whole) {
@@ -164,6 +178,15 @@ public final class BrokerMain {
       }
     } catch (IOException | InterruptedException e) {
       LOG.warn("Could not note the shutdown: {}", e.toString());
+    }
+  }
+
+  private static void syncSnapshots() {
+    try {
+      Loading.syncSnapshots();
+    } catch (IOException e) {
+      LOG.error("Stopping, as a sync has failed. Free or replace the disk.", e);
+      Runtime.getRuntime().halt(1);
     }
   }
 

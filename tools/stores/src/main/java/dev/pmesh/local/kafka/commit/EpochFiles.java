@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class EpochFiles {
   private static final String STORAGE = "org.apache.kafka.storage.internals.";
   private static final String ON_DISK = "onDisk";
+  private static final ThreadLocal<Boolean> FLUSHING = ThreadLocal.withInitial(() -> false);
 
   private EpochFiles() {}
 
@@ -35,21 +36,23 @@ public final class EpochFiles {
   }
 
   /** For the hook. */
-  public static boolean mayWait(
-      @Nullable List<?> onDisk, Collection<?> epochs, boolean additionsWait) {
+  public static boolean mayWait(@Nullable List<?> onDisk, Collection<?> epochs) {
     return onDisk != null
-        && (additionsWait ? onDisk.size() <= epochs.size() : onDisk.size() == epochs.size())
+        && (FLUSHING.get() ? onDisk.size() == epochs.size() : onDisk.size() <= epochs.size())
         && List.copyOf(epochs).subList(0, onDisk.size()).equals(onDisk);
   }
 
   /** For the hook. Has Kafka's cache of epochs write all that it holds. */
   public static void catchUp(Object cache) {
+    FLUSHING.set(true);
     try {
       Method write = cache.getClass().getDeclaredMethod("writeIfDirExists");
       write.setAccessible(true);
       write.invoke(cache);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot write a partition's epochs", e);
+    } finally {
+      FLUSHING.set(false);
     }
   }
 
@@ -67,10 +70,9 @@ public final class EpochFiles {
   private static final class Write {
     @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
     static boolean enter(
-        @Advice.Origin("#m") String method,
         @Advice.Argument(0) Collection<?> epochs,
         @Advice.FieldValue(ON_DISK) @Nullable List<?> onDisk) {
-      return mayWait(onDisk, epochs, method.equals("write"));
+      return mayWait(onDisk, epochs);
     }
 
     @Advice.OnMethodExit

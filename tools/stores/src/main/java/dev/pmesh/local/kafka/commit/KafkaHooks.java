@@ -34,7 +34,7 @@ final class KafkaHooks {
   /**
    * To move to another version, check in its source that {@code LocalLog} has no new way to write,
    * cut or move the active segment, that a leader has no new way to raise its high watermark, and
-   * that {@link EpochFiles}, {@code MarkerHook} and {@code Withdrawal} still fit.
+   * that {@link EpochFiles}, {@code Loading}, {@code MarkerHook} and {@code Withdrawal} still fit.
    */
   private static final String KAFKA = "4.4.0";
 
