@@ -81,6 +81,7 @@ public final class BrokerMain {
     NewDisks disks = new NewDisks(cluster.brokers().size(), index, logs);
     disks.markIfNew();
     format(cluster, index, logs);
+    Membership membership = new Membership(cluster.brokers().size(), logs);
     Loading.install();
     GroupCommit commit = GroupCommit.start(logs);
     RetentionClock.start(logs, Time.SYSTEM);
@@ -105,6 +106,7 @@ public final class BrokerMain {
       witness.acknowledge();
     }
     status.listen();
+    membership.await(status::sizes);
     KafkaConfig config =
         KafkaConfig.fromProps(BrokerConfig.of(cluster, index, logs, credentials), false);
     Status own = status.own(StatusPort.METADATA);
@@ -137,7 +139,8 @@ public final class BrokerMain {
           status,
           heirs,
           peers ->
-              disks.mayServe(controller.image(), peers.keySet(), status::hasNewDisk)
+              membership.lists(controller.image().cluster().brokers().keySet())
+                  && disks.mayServe(controller.image(), peers.keySet(), status::hasNewDisk)
                   && (QuorumGate.anyServing(peers)
                       ? repair.round(peers)
                       : first.mayServe(controller.image(), peers)));

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
 public final class LocalKafka implements AutoCloseable {
   private static final int HEAP_MB = 384;
 
-  private final KafkaCluster cluster;
+  private KafkaCluster cluster;
+  private final Credentials credentials;
   private final Path dir;
   private final List<Child> nodes = new ArrayList<>();
 
-  private LocalKafka(KafkaCluster cluster, Path dir) {
+  private LocalKafka(KafkaCluster cluster, Path dir, Credentials credentials) {
+    this.credentials = credentials;
     this.cluster = cluster;
     this.dir = dir;
   }
@@ -31,13 +33,30 @@ public final class LocalKafka implements AutoCloseable {
   public static LocalKafka start(Path dir, int brokers, Function<Identity, Credentials> issuer) {
     List<BrokerAddress> addresses =
         Stream.generate(BrokerAddress::loopback).limit(brokers).toList();
-    LocalKafka kafka = new LocalKafka(new KafkaCluster("kafka", addresses), dir);
     Credentials credentials = issuer.apply(new Identity(Role.STORE, "kafka"));
+    LocalKafka kafka = new LocalKafka(new KafkaCluster("kafka", addresses), dir, credentials);
     for (int i = 0; i < brokers; i++) {
-      kafka.nodes.add(
-          Child.start(kafka.cluster.launch(i, kafka.folder(i), credentials, List.of(), HEAP_MB)));
+      kafka.nodes.add(kafka.launch(i));
     }
     return kafka;
+  }
+
+  /** Starts one more broker. Each of the others must then be {@linkplain #relaunch relaunched}. */
+  public void add() {
+    List<BrokerAddress> more = new ArrayList<>(cluster.brokers());
+    more.add(BrokerAddress.loopback());
+    cluster = new KafkaCluster(cluster.name(), more);
+    nodes.add(launch(nodes.size()));
+  }
+
+  /** Stops a broker in good order, and starts it with the present list. */
+  public void relaunch(int index) {
+    nodes.get(index).stop();
+    nodes.set(index, launch(index));
+  }
+
+  private Child launch(int index) {
+    return Child.start(cluster.launch(index, folder(index), credentials, List.of(), HEAP_MB));
   }
 
   public String bootstrap() {

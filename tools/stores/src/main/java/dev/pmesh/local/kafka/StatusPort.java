@@ -62,6 +62,7 @@ final class StatusPort {
   private static final String NEW_DISK = "__new_disk-0";
 
   private static final String COPIED_DISK = "__copied_disk-0";
+  private static final String NODES = "__nodes-0";
 
   /** With the asker, its life, and the life that left its disk. */
   private static final Pattern LIFE = Pattern.compile("__life_(\\d{1,9})_(\\d+)_(\\d+)-0");
@@ -148,6 +149,7 @@ final class StatusPort {
         switch (partition) {
           case NEW_DISK -> NewDisks.isMarked(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
           case COPIED_DISK -> NewDisks.isCopy(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
+          case NODES -> new LogEnd(0, cluster.brokers().size());
           case METADATA -> new MetadataLog(folder(partition)).end();
           default -> meets(partition) ? LogEnd.MISSING : LogEnd.of(folder(partition));
         };
@@ -334,6 +336,13 @@ final class StatusPort {
   /** See {@link Heirs.Introductions}. */
   Optional<Boolean> introduce(int peer, long life, long left) {
     return says(peer, "__life_" + self + "_" + life + "_" + left + "-0");
+  }
+
+  /** How many nodes each peer knows. One of an earlier release does not say. */
+  Map<Integer, Integer> sizes() {
+    return askEach(
+        cluster.others(self),
+        id -> statusOf(id, NODES).map(status -> (int) status.end().offset()).filter(n -> n > 0));
   }
 
   /** Empty if the peer does not answer. See {@link NewDisks}. */

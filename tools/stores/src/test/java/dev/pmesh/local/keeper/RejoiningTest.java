@@ -11,6 +11,19 @@ import org.junit.jupiter.api.Test;
 
 /** Restarts while the third copy is away. */
 class RejoiningTest extends Failovers {
+  /** Whoever opens a pipe that nobody reads waits for ever, as for a disk that hangs. */
+  @Test
+  void primaryWithASickDiskHandsOverAndComesBackAsAStandby() throws Exception {
+    Node sick = primary(nodes);
+    String lineage = run(sick, LINEAGE);
+    shell("mkfifo %s; mv %1$s %s", dir.resolve("pipe"), sick.server().dir().resolve("probe"));
+
+    eventually(() -> Files.readString(sick.keeper().launch().log()).contains("its disk is slow"));
+    write(without(sick));
+    awaitServing(nodes);
+    assertThat(run(primary(nodes), LINEAGE)).isEqualTo(lineage);
+  }
+
   @Test
   void eitherOfTwoCopiesComesBackOnceWithTheDiskThatLeft() throws Exception {
     Node away = primary(nodes);
