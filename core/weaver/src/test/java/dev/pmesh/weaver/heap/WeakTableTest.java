@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.tuple.MutablePair;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,14 @@ class WeakTableTest extends PlacesFixture {
   static final class Scribe {
     static byte[] sheet() {
       return new byte[16];
+    }
+
+    static byte[] sheetWith(String faith) {
+      return ByteBuffer.wrap(sheet()).putInt(faith.length()).array();
+    }
+
+    Object send(String faith) {
+      return new ProducerRecord<>("notes", sheetWith(faith));
     }
 
     int checksum(String faith) {
