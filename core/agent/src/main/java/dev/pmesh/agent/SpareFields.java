@@ -13,8 +13,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the JDK's futures a field for their label, which costs far less than an entry in a weak
- * table. A class can gain a field only as it loads, and at that time no library is in reach.
+ * Gives the JDK's futures and some atomics a field for their label, which costs far less than an
+ * entry in a weak table. A class can gain a field only as it loads, and at that time no library is
+ * in reach.
  */
 public final class SpareFields implements ClassFileTransformer {
   /** The field's name. Its type is {@code Object}, and it is volatile and transient. */
@@ -22,7 +23,12 @@ public final class SpareFields implements ClassFileTransformer {
 
   private static final String PACKAGE = "java/util/concurrent/";
   private static final List<String> CLASSES =
-      List.of("CompletableFuture", "FutureTask", "ForkJoinTask");
+      List.of(
+          "CompletableFuture",
+          "FutureTask",
+          "ForkJoinTask",
+          "atomic/AtomicBoolean",
+          "atomic/AtomicReference");
 
   private static final int POOL_COUNT_OFFSET = 8;
   private static final int UTF8 = 1;

@@ -38,7 +38,7 @@ final class Cell extends WeakReference<Object> {
     }
   }
 
-  Cell(Object holder) {
+  Cell(@Nullable Object holder) {
     super(holder);
   }
 

@@ -1,7 +1,10 @@
 package dev.pmesh.weaver.heap;
 
+import dev.pmesh.agent.SpareFields;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,11 @@ final class Cells {
   private static final int STRIPE_BITS = 3;
   private static final int LEAST_SLOTS = 64;
   private static final Cells[] STRIPES = new Cells[1 << STRIPE_BITS];
+
+  // Requests make many of these, so -javaagent gives them a field for their cell.
+  private static final long IN_A_FLAG = Memory.LINKED.offset(AtomicBoolean.class, SpareFields.NAME);
+  private static final long IN_A_REFERENCE =
+      Memory.LINKED.offset(AtomicReference.class, SpareFields.NAME);
 
   static {
     for (int i = 0; i < STRIPES.length; i++) {
@@ -65,6 +73,10 @@ final class Cells {
     if (!Memory.LINKED.isHashed(holder)) {
       return null;
     }
+    long field = spareFieldOf(holder);
+    if (field != Shadows.NONE) {
+      return (Cell) Memory.LINKED.reference(holder, field);
+    }
     int hash = hash(holder);
     return stripe(hash).table.find(holder, hash);
   }
@@ -76,7 +88,19 @@ final class Cells {
     }
     Memory.LINKED.watchKinds(JdkWeaver.kindsOf(holder.getClass()));
     int hash = hash(holder);
-    return stripe(hash).add(holder, hash);
+    long field = spareFieldOf(holder);
+    if (field == Shadows.NONE) {
+      return stripe(hash).add(holder, hash);
+    }
+    Cell own = new Cell(null);
+    return Memory.LINKED.replace(holder, field, null, own) ? own : of(holder);
+  }
+
+  private static long spareFieldOf(Object holder) {
+    if (holder.getClass() == AtomicBoolean.class) {
+      return IN_A_FLAG;
+    }
+    return holder.getClass() == AtomicReference.class ? IN_A_REFERENCE : Shadows.NONE;
   }
 
   /** It is never zero. */

@@ -31,9 +31,9 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  public long shadowIn(Class<?> type) {
+  public long offset(Class<?> type, String field) {
     try {
-      return rawOffset(type, Linkage.NAME);
+      return rawOffset(type, field);
     } catch (InternalError noSuchField) {
       return Shadows.NONE;
     }

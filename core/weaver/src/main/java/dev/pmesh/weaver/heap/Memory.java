@@ -23,8 +23,8 @@ interface Memory {
 
   long offset(Field field);
 
-  /** The offset of the class's own shadow, or {@link Shadows#NONE}. */
-  long shadowIn(Class<?> type);
+  /** The offset of a field that the class itself declares, or {@link Shadows#NONE}. */
+  long offset(Class<?> type, String field);
 
   boolean replace(Object holder, long offset, @Nullable Object old, Object value);
 

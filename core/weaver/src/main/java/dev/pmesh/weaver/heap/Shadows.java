@@ -56,7 +56,7 @@ final class Shadows {
   }
 
   static long offsetIn(Class<?> type) {
-    return Outline.of(type) == null ? NONE : Memory.LINKED.shadowIn(type);
+    return Outline.of(type) == null ? NONE : Memory.LINKED.offset(type, Linkage.NAME);
   }
 
   /**
