@@ -7,11 +7,17 @@ import dev.pmesh.weaver.runtime.PerClass;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.Enumeration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Hashtable;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,6 +130,32 @@ final class Backing {
 
   static Backing of(Class<?> type) {
     return BY_CLASS.get(type);
+  }
+
+  /** Tells {@link PlainObjects} of its classes, the commonest first. */
+  static void listThePlain() {
+    List<Object> samples =
+        List.of(
+            ByteBuffer.allocate(0),
+            new byte[0],
+            new ArrayList<>(),
+            new HashMap<>(),
+            List.of(1, 2, 3),
+            List.of(1),
+            "",
+            new ArrayList<>().iterator(),
+            List.of(1).iterator(),
+            Map.of(1, 1, 2, 2),
+            new LinkedHashMap<>(),
+            new ConcurrentHashMap<>(),
+            new HashSet<>(),
+            new EnumMap<>(Role.class),
+            Collections.unmodifiableMap(new HashMap<>()),
+            new StringBuilder());
+    for (int i = 0; i < samples.size(); i++) {
+      Class<?> type = samples.get(i).getClass();
+      Memory.LINKED.listAsPlain(i, type, of(type).link);
+    }
   }
 
   private static boolean holdsContents(Class<?> type) {

@@ -245,7 +245,11 @@ final class CallWeaver {
 
     InsnList code =
         Code.of(holder(), Code.op(DUP), Code.store(receiver), reference(0), reference(last));
-    code.add(Code.of(Code.site(site), Code.hook("before"), Code.store(effect)));
+    code.add(
+        Code.of(
+            Code.site(site),
+            Code.hook(Effects.onlyReads(site) ? "beforeARead" : "before"),
+            Code.store(effect)));
     if (site.storesItsFunctionsResult()) {
       code.add(
           Code.of(

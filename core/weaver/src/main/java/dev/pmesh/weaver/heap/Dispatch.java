@@ -21,6 +21,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  public void listAsPlain(int position, Class<?> type, long link) {
+    knowAsPlain(position, type, link);
+  }
+
+  @Override
   public void watch(int name) {
     noteStamped(name);
   }

@@ -97,6 +97,13 @@ final class Effects {
         : new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
   }
 
+  /** Whether the call would only read one of the JDK's containers. */
+  static boolean onlyReads(Call call) {
+    return !call.isStatic()
+        && writeOf(call) == Access.Write.NEVER
+        && !call.storesItsFunctionsResult();
+  }
+
   /** The class with no barriers whose code the call runs, or null if it runs woven code. */
   private static @Nullable Class<?> baseThatAnswers(Call call, Class<?> receiver) {
     if (receiver.isHidden()) {

@@ -61,6 +61,7 @@ public final class HeapBarriers implements Weaving {
     }
     weaving = true;
     Transformer transformer = new Transformer(new LoadedConstants(instrumentation));
+    Backing.listThePlain();
     rehearse();
     instrumentation.addTransformer(transformer, true);
     retransform(

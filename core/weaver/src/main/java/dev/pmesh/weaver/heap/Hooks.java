@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A compiler inlines only the test that most barriers end at.
  */
 public abstract class Hooks extends SlowPaths {
+  private static final int NAME_WORDS = 64;
+  private static final Object WAS_PLAIN = new Object();
   private static final String SHADOW = Hooks.class.getSimpleName();
 
-  /** By the low half of a name's hash code: whether any field of that name has a stamp. */
-  private static final boolean[] STAMPED_NAMES = new boolean[1 << Character.SIZE];
+  /** By the low bits of a name's hash code: whether any field of that name has a stamp. */
+  private static final long[] STAMPED_NAMES = new long[NAME_WORDS];
 
   @SuppressWarnings("NullAway.Init") // It is set before any code is woven.
   private static Hooks slow;
@@ -31,9 +33,6 @@ public abstract class Hooks extends SlowPaths {
 
   /** The {@linkplain JdkWeaver#kindsOf kinds} of the JDK's containers that have had a cell. */
   private static int kindsWithCells;
-
-  /** {@link #STAMPED_NAMES} in one word, which is nearly always in the processor's cache. */
-  private static long stampedNames;
 
   @SuppressWarnings({"StaticAssignmentInConstructor", "this-escape"})
   protected Hooks() {
@@ -54,14 +53,17 @@ public abstract class Hooks extends SlowPaths {
   }
 
   protected static synchronized void noteStamped(int name) {
-    STAMPED_NAMES[(char) name] = true;
-    stampedNames |= 1L << name;
+    STAMPED_NAMES[(name >>> 6) % NAME_WORDS] |= 1L << name;
+  }
+
+  private static boolean isStamped(int name) {
+    return (STAMPED_NAMES[(name >>> 6) % NAME_WORDS] & (1L << name)) != 0;
   }
 
   /** After a load. The stamp is read second, since a writer sets it first. */
   public static void readField(Object holder, int name) {
     VarHandle.loadLoadFence();
-    if ((stampedNames & (1L << name)) != 0 && STAMPED_NAMES[(char) name]) {
+    if (isStamped(name)) {
       readFieldSlowly(holder, name);
     }
   }
@@ -122,7 +124,7 @@ public abstract class Hooks extends SlowPaths {
   /** Code that is not woven is given the object. */
   @OutOfLine
   public static void readArgument(@Nullable Object argument) {
-    if (on && argument != null) {
+    if (on && argument != null && !isPlain(argument)) {
       slow.onReadArgument(argument);
     }
   }
@@ -179,14 +181,14 @@ public abstract class Hooks extends SlowPaths {
 
   /** A map's entry has no way back to its map, so it has a stamp of its own. */
   public static void readEntryInJdk(Object entry, int name) {
-    if ((stampedNames & (1L << name)) != 0 && STAMPED_NAMES[(char) name]) {
+    if (isStamped(name)) {
       readInJdk(entry);
     }
   }
 
   @OutOfLine
   public static void readReflected(Field field, @Nullable Object holder) {
-    if (STAMPED_NAMES[(char) field.getName().hashCode()]) {
+    if (isStamped(field.getName().hashCode())) {
       slow.onReadReflected(field, holder);
     }
   }
@@ -289,6 +291,13 @@ public abstract class Hooks extends SlowPaths {
     return on && receiver != null ? slow.onBefore(receiver, first, last, site) : null;
   }
 
+  /** As {@link #before}, for a call that would not write to a container. */
+  @OutOfLine
+  public static @Nullable Object beforeARead(
+      @Nullable Object receiver, @Nullable Object first, @Nullable Object last, int site) {
+    return receiver != null && isPlain(receiver) ? WAS_PLAIN : before(receiver, first, last, site);
+  }
+
   /** Gives the function to pass in place of the given one. */
   @OutOfLine
   public static @Nullable Object callback(
@@ -301,8 +310,10 @@ public abstract class Hooks extends SlowPaths {
   @OutOfLine
   public static void after(
       @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
-    if (call != null) {
-      VarHandle.loadLoadFence();
+    VarHandle.loadLoadFence();
+    if (call == WAS_PLAIN) {
+      readArgument(receiver);
+    } else if (call != null) {
       slow.onAfter(result, call, receiver, first);
     }
   }

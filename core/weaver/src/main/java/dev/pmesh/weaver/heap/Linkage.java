@@ -26,7 +26,7 @@ final class Linkage {
   static Memory link() {
     try {
       MethodHandles.Lookup own = MethodHandles.lookup();
-      for (String part : List.of("RawObjects", "SlowPaths", "Hooks")) {
+      for (String part : List.of("RawObjects", "PlainObjects", "SlowPaths", "Hooks")) {
         MethodHandles.privateLookupIn(Object.class, own).defineClass(renamed(part));
       }
       return (Memory) own.defineClass(renamed("Dispatch")).getDeclaredConstructor().newInstance();
@@ -44,6 +44,8 @@ final class Linkage {
             HOOKS,
             HERE + "RawObjects",
             HOOKS + "Objects",
+            HERE + "PlainObjects",
+            HOOKS + "Plain",
             HERE + "SlowPaths",
             HOOKS + "Paths",
             HERE + "RawMemory",

@@ -21,6 +21,9 @@ interface Memory {
    */
   void watchKinds(int kinds);
 
+  /** See {@link PlainObjects}. */
+  void listAsPlain(int position, Class<?> type, long link);
+
   long offset(Field field);
 
   /** The offset of a field that the class itself declares, or {@link Shadows#NONE}. */

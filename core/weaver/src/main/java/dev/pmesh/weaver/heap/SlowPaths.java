@@ -7,7 +7,7 @@ import java.lang.reflect.Member;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link Hooks} leaves to {@link Dispatch}. It is copied with the first. */
-abstract class SlowPaths extends RawObjects {
+abstract class SlowPaths extends PlainObjects {
   protected abstract void onReadField(Object holder, int name);
 
   protected abstract void onWriteField(Object holder, @Nullable Object value, int site);
