@@ -1,13 +1,12 @@
 package dev.pmesh.enforcer.exits;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.weaver.runtime.Internals;
 import dev.pmesh.weaver.sockets.Outbound;
 import dev.pmesh.weaver.sockets.Wire;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.ConnectException;
 import java.net.SocketAddress;
 import java.net.SocketImpl;
@@ -17,8 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the mesh's own sockets from those that no adapter guards. */
 public final class Sockets {
-  private static final Map<Object, Wire> WIRES = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, Known> WIRES = new MapMaker().weakKeys().makeMap();
+
+  /** Each read and write asks, and the weak map is seven loads deep. */
+  private static final @Nullable Known[] RECENT = new Known[1024];
+
   private static final ThreadLocal<Boolean> OPENING_OWN = ThreadLocal.withInitial(() -> false);
+
+  private static final class Known extends WeakReference<Object> {
+    volatile Wire wire;
+
+    Known(Object socket, Wire wire) {
+      super(socket);
+      this.wire = wire;
+    }
+  }
 
   private Sockets() {}
 
@@ -47,16 +59,26 @@ public final class Sockets {
   }
 
   public static void know(Object socket, Wire wire) {
-    WIRES.put(socket, wire);
+    entry(socket, wire).wire = wire;
   }
 
   /** Gives the wire that the socket has from now on. */
   public static Wire knowIfNew(Object socket, Wire wire) {
-    return requireNonNullElse(WIRES.putIfAbsent(socket, wire), wire);
+    return entry(socket, wire).wire;
+  }
+
+  private static Known entry(Object socket, Wire ifNew) {
+    return WIRES.computeIfAbsent(socket, same -> new Known(socket, ifNew));
   }
 
   public static @Nullable Wire known(Object socket) {
-    return WIRES.get(socket);
+    int slot = System.identityHashCode(socket) % RECENT.length;
+    Known known = RECENT[slot];
+    if (known == null || known.get() != socket) {
+      known = WIRES.get(socket);
+      RECENT[slot] = known;
+    }
+    return known == null ? null : known.wire;
   }
 
   public static Wire wireOf(SocketImpl socket) {

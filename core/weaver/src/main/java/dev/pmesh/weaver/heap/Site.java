@@ -91,8 +91,8 @@ class Site {
   }
 
   final boolean isExemptUnder(Policy policy) {
-    Object list = policy.rules().heapExempt();
-    return list != notExemptBy && (list == exemptBy || lookUp(policy));
+    var list = policy.rules().heapExempt();
+    return !list.names().isEmpty() && list != notExemptBy && (list == exemptBy || lookUp(policy));
   }
 
   private boolean lookUp(Policy policy) {

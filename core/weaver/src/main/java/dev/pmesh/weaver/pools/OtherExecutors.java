@@ -170,7 +170,6 @@ public final class OtherExecutors implements Weaving {
         @Advice.Origin("#m") String method,
         @Advice.Origin("#s") String parameters,
         @Advice.AllArguments @Nullable Object[] arguments) {
-      boolean periodic = method.contains("Fixed") || method.contains("Periodic");
       for (int i = 0; i < arguments.length; i++) {
         Object task = arguments[i];
         if (task == null || Author.of(executor.getClass()) == Author.APPLICATION) {
@@ -183,6 +182,7 @@ public final class OtherExecutors implements Weaving {
           }
         } else if (isATask(task, i == 0 ? parameters : "")) {
           Class<?> type = task.getClass();
+          boolean periodic = method.contains("Fixed") || method.contains("Periodic");
           Carrier carrier =
               new Carrier(
                   task, new Ticket(Custody.current(), periodic, 1).handedTo(executor, task));

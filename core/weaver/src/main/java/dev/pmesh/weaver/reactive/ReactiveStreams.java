@@ -31,6 +31,9 @@ public final class ReactiveStreams implements Weaving {
   /** For each sharing operator, the requests that may be waiting for its next value. */
   private static final Map<Object, List<Custody>> WAITING = new MapMaker().weakKeys().makeMap();
 
+  /** Until then, no signal needs a look there, which would give each future a hash code. */
+  private static volatile boolean anyWaited;
+
   @Override
   public void declare(Weaver weaver) {
     for (String cache :
@@ -81,6 +84,7 @@ public final class ReactiveStreams implements Weaving {
     public static void enter(@Advice.This Object operator) {
       Custody subscriber = Custody.current();
       if (subscriber.hasZone()) {
+        anyWaited = true;
         List<Custody> waiting = WAITING.computeIfAbsent(operator, first -> new ArrayList<>());
         synchronized (waiting) {
           if (waiting.size() % PRUNE_EVERY == PRUNE_EVERY - 1) {
@@ -98,7 +102,7 @@ public final class ReactiveStreams implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     public static void enter(@Advice.This Object operator) {
       Mark.give(operator);
-      List<Custody> waiting = WAITING.get(operator);
+      List<Custody> waiting = anyWaited ? WAITING.get(operator) : null;
       if (waiting != null) {
         synchronized (waiting) {
           raise(waiting, Custody.ofResults());

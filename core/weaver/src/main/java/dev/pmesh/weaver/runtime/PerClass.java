@@ -27,6 +27,10 @@ public abstract class PerClass<T> {
   public final T get(Class<?> type) {
     int slot = System.identityHashCode(type) & (SLOTS - 1);
     Known<T> known = recent[slot];
+    if (known != null && known.type != type) {
+      slot ^= 1; // Or two busy classes would push each other out.
+      known = recent[slot];
+    }
     return known != null && known.type == type ? known.value : remember(type, slot);
   }
 

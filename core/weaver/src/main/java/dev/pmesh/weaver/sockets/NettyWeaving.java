@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.exits.Accepted;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.protocol.tls.GrpcTls;
+import dev.pmesh.weaver.runtime.PerClass;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -159,10 +160,10 @@ public final class NettyWeaving implements Weaving {
       OTHER
     }
 
-    private static final ClassValue<Transport> TRANSPORTS =
-        new ClassValue<>() {
+    private static final PerClass<Transport> TRANSPORTS =
+        new PerClass<>() {
           @Override
-          protected Transport computeValue(Class<?> type) {
+          protected Transport workOut(Class<?> type) {
             String name = type.getName();
             if (name.matches(".*channel\\.(epoll|kqueue|uring)\\.(?!.*Server).*")) {
               return name.contains("Datagram")
