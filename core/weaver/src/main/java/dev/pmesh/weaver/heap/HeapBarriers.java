@@ -6,6 +6,7 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.weaver.authors.Treatment;
 import dev.pmesh.weaver.runtime.LoadedConstants;
+import dev.pmesh.weaver.runtime.QuickCompiler;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.lang.instrument.ClassFileTransformer;
@@ -60,6 +61,7 @@ public final class HeapBarriers implements Weaving {
       return;
     }
     weaving = true;
+    QuickCompiler.useForWeaving(instrumentation);
     Transformer transformer = new Transformer(new LoadedConstants(instrumentation));
     Backing.listThePlain();
     rehearse();
