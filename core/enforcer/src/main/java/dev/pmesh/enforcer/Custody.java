@@ -66,8 +66,13 @@ public final class Custody {
     if (zone == null) {
       return of(Scope.unzoned(strand), Scope.sponsors(strand)).after(Scope.pastLabel(strand));
     }
-    Sponsor own = new Sponsor(zone, zone.isOver() || Scope.hasInheritedZone(strand));
-    return new Custody(zone, Rise.NONE, null, List.of(own));
+    boolean outlasts = zone.isOver() || Scope.hasInheritedZone(strand);
+    Custody known = zone.lastCustody;
+    if (known == null || known.sponsors.get(0).outlastsRequest() != outlasts) {
+      known = new Custody(zone, Rise.NONE, null, List.of(new Sponsor(zone, outlasts)));
+      zone.lastCustody = known;
+    }
+    return known;
   }
 
   /** The zone of {@link #peek}. */

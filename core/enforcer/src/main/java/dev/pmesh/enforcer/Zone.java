@@ -59,6 +59,9 @@ public final class Zone {
   /** While this inner zone follows its outer one: the outer's last rise that it has taken in. */
   private volatile @Nullable Rise followed;
 
+  /** Each future of the work asks for it. It is immutable, so it needs no lock. */
+  @Nullable Custody lastCustody;
+
   Zone(Gate gate, Label label, String origin, @Nullable String id) {
     this.gate = gate;
     this.outer = null;

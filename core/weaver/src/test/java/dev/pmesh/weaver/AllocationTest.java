@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.management.ThreadMXBean;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
@@ -73,6 +74,11 @@ class AllocationTest extends MeshFixture {
                       }))
               .isZero();
         });
+  }
+
+  @Test
+  void norDoesHandingOnWork() throws Exception {
+    request(() -> assertThat(bytesOf(() -> Custody.current())).isZero());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Metadata;
+import io.netty.buffer.Unpooled;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -110,6 +111,14 @@ class WeakTableTest extends PlacesFixture {
           headers.add("note", bytes);
         },
         read);
+  }
+
+  @Test
+  void aCallerStampsTheResultThatItGivesToPlumbing() throws Exception {
+    assertCarries(
+        () -> Unpooled.compositeBuffer().addComponent(Unpooled.wrappedBuffer(blank())),
+        (parts, faith) -> parts.addComponent(0, Unpooled.wrappedBuffer(encode(faith))),
+        parts -> parts.component(0).array()[3]);
   }
 
   @Test

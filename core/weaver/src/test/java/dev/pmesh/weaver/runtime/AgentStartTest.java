@@ -3,6 +3,7 @@ package dev.pmesh.weaver.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectMethod;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -25,6 +26,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,7 +124,9 @@ class AgentStartTest {
   /** Other tests attach the agent, and so keep the marks of futures in a weak table. */
   public static final class FuturesWithAField {
     public static void main(String[] args) throws Exception {
-      for (Class<?> type : List.of(CompletableFuture.class, FutureTask.class, ForkJoinTask.class)) {
+      for (Class<?> type :
+          List.of(
+              CompletableFuture.class, FutureTask.class, ForkJoinTask.class, AtomicBoolean.class)) {
         assertThat(type.getDeclaredField(SpareFields.NAME)).isNotNull();
       }
       var summary = new SummaryGeneratingListener();
@@ -132,7 +136,9 @@ class AgentStartTest {
                   .selectors(
                       selectClass(LibraryCallbacksTest.class),
                       selectClass(SharedFuturesTest.class),
-                      selectClass(StockThreadsTest.class))
+                      selectClass(StockThreadsTest.class),
+                      selectMethod(
+                          "dev.pmesh.weaver.heap.SharedPlacesTest#containersAndTheirViews"))
                   .build(),
               summary);
       summary.getSummary().printFailuresTo(new PrintWriter(System.out, true, UTF_8));
