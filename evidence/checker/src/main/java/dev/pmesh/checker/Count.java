@@ -16,5 +16,13 @@ public enum Count {
   AFTER_FENCE,
   WEAKENED,
   UNAUDITED,
-  NEEDLESS_BLOCKS
+  NEEDLESS_BLOCKS,
+  WITHDRAWALS,
+  GRANTS,
+  /** Deliveries that were held against a member's choices. */
+  MEMBERS_DELIVERED,
+  /** Blocks that only a withdrawal explains, of a request's data or one record. */
+  BLOCKED_FOR_CONSENT,
+  /** The same, of what a batch had made from several members' records. */
+  BLOCKED_AGGREGATES
 }

@@ -14,7 +14,9 @@ enum Entry {
   ROW_WRITTEN,
   ROW_READ,
   ACKNOWLEDGED,
-  CONSUMED;
+  CONSUMED,
+  CHOSE,
+  REACHED;
 
   static final int FORMAT = 1;
   static final String SUFFIX = ".history";

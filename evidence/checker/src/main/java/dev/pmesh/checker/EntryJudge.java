@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -24,11 +26,14 @@ final class EntryJudge implements History {
   private final Rulebook rules;
   private final Evidence evidence;
   private final RowWrites writes;
+  private final Consents consents;
   private final Tally tally;
   private final List<Block> doubted = new ArrayList<>();
   private final Map<Use, Long> uses = new HashMap<>();
 
-  EntryJudge(Timeline timeline, Evidence evidence, RowWrites writes, Tally tally) {
+  EntryJudge(
+      Timeline timeline, Evidence evidence, RowWrites writes, Consents consents, Tally tally) {
+    this.consents = consents;
     this.timeline = timeline;
     this.rules = timeline.first();
     this.evidence = evidence;
@@ -55,6 +60,14 @@ final class EntryJudge implements History {
               "the audit lacks that %s observed %s at %d (%s)"
                   .formatted(destination, rules.names(payload), from, reference));
     }
+  }
+
+  @Override
+  public void reached(long member, String destination, long from, long to) {
+    tally.count(Count.MEMBERS_DELIVERED);
+    happened(
+        consents.flow(member, destination, from, to),
+        () -> "data of member %d reached %s at %d".formatted(member, destination, from));
   }
 
   @Override
@@ -159,20 +172,40 @@ final class EntryJudge implements History {
     return standing != Standing.ALLOWED;
   }
 
+  private boolean mayHaveWithdrawn(int member, Block block) {
+    return block.parties().stream()
+        .anyMatch(
+            party -> consents.flow(member, party, block.from(), block.to()) != Standing.ALLOWED);
+  }
+
+  private Set<String> references() {
+    return doubted.stream().map(Block::reference).collect(Collectors.toSet());
+  }
+
   private void settleDoubts() {
     if (doubted.isEmpty()) {
       return;
     }
-    Map<String, Provenance> more =
-        evidence.alsoTouched(doubted.stream().map(Block::reference).collect(Collectors.toSet()));
+    Map<String, Provenance> more = evidence.alsoTouched(references());
+    Function<Block, Provenance> all =
+        block -> block.touched().join(more.getOrDefault(block.reference(), Provenance.NONE));
+    doubted.removeIf(block -> justified(block, all.apply(block)));
+    Map<String, Evidence.Members> members =
+        consents.isEmpty() ? Map.of() : evidence.members(references());
     for (Block block : doubted) {
-      Provenance all = block.touched().join(more.getOrDefault(block.reference(), Provenance.NONE));
-      if (!justified(block, all)) {
+      Evidence.Members held = members.get(block.reference());
+      if (held != null && held.ids().stream().anyMatch(member -> mayHaveWithdrawn(member, block))) {
+        tally.count(held.aggregate() ? Count.BLOCKED_AGGREGATES : Count.BLOCKED_FOR_CONSENT);
+      } else {
         tally.flag(
             Count.NEEDLESS_BLOCKS,
             () ->
                 "%s was kept from %s at %d (%s)"
-                    .formatted(rules.names(all), block.parties(), block.from(), block.reference()));
+                    .formatted(
+                        rules.names(all.apply(block)),
+                        block.parties(),
+                        block.from(),
+                        block.reference()));
       }
     }
     doubted.clear();

@@ -40,4 +40,12 @@ public interface Evidence {
   default Map<String, Provenance> alsoTouched(Set<String> references) {
     return Map.of();
   }
+
+  /** The members whose data that work may have held. */
+  default Map<String, Members> members(Set<String> references) {
+    return Map.of();
+  }
+
+  /** Some members, and whether they are those of a batch. */
+  record Members(List<Integer> ids, boolean aggregate) {}
 }

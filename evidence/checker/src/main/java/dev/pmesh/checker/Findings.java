@@ -1,6 +1,9 @@
 package dev.pmesh.checker;
 
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -48,6 +51,16 @@ public record Findings(
     Map<K, V> merged = new TreeMap<>(a);
     b.forEach((key, value) -> merged.merge(key, value, both));
     return merged;
+  }
+
+  /** The counts about members' choices, by name. Empty if nobody withdrew. */
+  public Map<String, Long> ofConsent() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    if (count(Count.WITHDRAWALS) > 0) {
+      EnumSet.range(Count.WITHDRAWALS, Count.BLOCKED_AGGREGATES)
+          .forEach(what -> counts.put(what.name().toLowerCase(Locale.ROOT), count(what)));
+    }
+    return counts;
   }
 
   /** One of the counts. */

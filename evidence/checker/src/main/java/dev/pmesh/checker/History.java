@@ -43,6 +43,12 @@ public interface History {
   /** A read that began at {@code from} gave this label for a row, or for its absence. */
   default void rowRead(String table, long key, Provenance label, long from) {}
 
+  /** A member's choice was sent at {@code from}, and acknowledged by {@code to}. */
+  default void chose(long member, String purpose, boolean allows, long from, long to) {}
+
+  /** Something reached a destination that the mesh must have known to be this member's. */
+  default void reached(long member, String destination, long from, long to) {}
+
   /** A broker acknowledged a record. */
   default void acknowledged(String topic, int partition, long offset) {}
 

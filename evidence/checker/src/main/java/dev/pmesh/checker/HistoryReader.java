@@ -112,6 +112,8 @@ final class HistoryReader {
       case ROW_WRITTEN -> into.rowWritten(name(), number(), set(), time());
       case ROW_READ -> into.rowRead(name(), number(), set(), time());
       case ACKNOWLEDGED -> into.acknowledged(name(), (int) number(), number());
+      case CHOSE -> into.chose(number(), name(), number() == 1, time(), time());
+      case REACHED -> into.reached(number(), name(), time(), time());
       case CONSUMED -> into.consumed(name(), (int) number(), number());
     }
   }

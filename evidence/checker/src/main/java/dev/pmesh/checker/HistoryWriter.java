@@ -98,6 +98,18 @@ public final class HistoryWriter implements History {
     begin(Entry.CONSUMED).number(name).number(partition).number(offset).end();
   }
 
+  @Override
+  public synchronized void chose(long member, String purpose, boolean allows, long from, long to) {
+    int name = id(purpose);
+    begin(Entry.CHOSE).number(member).number(name).number(allows ? 1 : 0).span(from, to).end();
+  }
+
+  @Override
+  public synchronized void reached(long member, String destination, long from, long to) {
+    int name = id(destination);
+    begin(Entry.REACHED).number(member).number(name).span(from, to).end();
+  }
+
   /** A name's number. Its first use writes an entry, so call this before {@link #begin}. */
   private int id(String name) {
     Integer known = names.get(name);

@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 
 /** Judges the histories in one machine's folder, reading them as streams. */
 public final class Judge {
+  /** The subfolder for the histories that hold members' choices. */
+  public static final String CHOICES = "choices";
+
   private Judge() {}
 
   /** Judges every history file in the folder and below it. Their writers must have stopped. */
@@ -16,7 +19,11 @@ public final class Judge {
     var tally = new Tally(timeline.first());
     var writes = new RowWrites(tally);
     replay(folder, writes);
-    var hearing = new EntryJudge(timeline, evidence, writes, tally);
+    var consents = new Consents(timeline, tally);
+    if (Files.exists(folder.resolve(CHOICES))) {
+      replay(folder.resolve(CHOICES), consents);
+    }
+    var hearing = new EntryJudge(timeline, evidence, writes, consents, tally);
     for (Path file : files(folder)) {
       if (!HistoryReader.replay(file, hearing)) {
         tally.flag(Count.DAMAGED_FILES, file::toString);

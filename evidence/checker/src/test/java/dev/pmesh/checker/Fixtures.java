@@ -49,6 +49,11 @@ final class Fixtures {
         }
 
         @Override
+        public Map<String, Members> members(Set<String> references) {
+          return Map.of("batch", new Members(List.of(7, 8), true));
+        }
+
+        @Override
         public Map<String, Provenance> alsoTouched(Set<String> references) {
           return references.contains("hidden") ? Map.of("hidden", RELIGION) : Map.of();
         }

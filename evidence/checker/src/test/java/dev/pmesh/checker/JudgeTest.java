@@ -55,6 +55,24 @@ class JudgeTest {
   }
 
   @Test
+  void aMembersDataMayPassUntilHerWithdrawalIsAcknowledgedAndFromHerGrantOn() throws IOException {
+    History choices = HistoryWriter.create(folder.resolve(Judge.CHOICES), "admin");
+    choices.chose(7, "ads.targeting", true, 500, 600);
+    choices.chose(7, "ads.targeting", false, 100, 200);
+    for (long at : List.of(50, 150, 300, 550, 700)) {
+      history.reached(7, "ads", at, at + 1);
+      history.reached(7, "matcher", at, at + 1);
+      history.reached(8, "ads", at, at + 1);
+      history.blocked(List.of("ads"), CLICKS, "b1", at, at + 1, "batch");
+    }
+
+    expect(new Violations(0, 1, 0, 0, 0), "Tightening is fenced", "Refusal over leakage");
+    assertThat(report().examples()).contains("after_fence: data of member 7 reached ads at 300");
+    assertThat(report().needlessBlocks()).isEqualTo(2);
+    assertThat(Fixtures.judge(folder).count(Count.BLOCKED_AGGREGATES)).isEqualTo(3);
+  }
+
+  @Test
   void anObserverMayGetOnlyWhatWasAuditedFirstAndOnlyUntilItEnforces(@TempDir Path other)
       throws IOException {
     History observed = HistoryWriter.create(other, "ads");

@@ -30,9 +30,10 @@ public final class Simulation {
 
   private static final List<Consumer<World>> SCENARIOS =
       List.of(
-          world -> new FenceScenario(world, 0).run(),
-          world -> new FenceScenario(world, world.pick(List.of(3, 6))).run(),
-          world -> new AuditScenario(world).run());
+          world -> new FenceScenario(world, 0, false).run(),
+          world -> new FenceScenario(world, world.pick(List.of(3, 6)), false).run(),
+          world -> new AuditScenario(world).run(),
+          world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), true).run());
 
   private Simulation() {}
 

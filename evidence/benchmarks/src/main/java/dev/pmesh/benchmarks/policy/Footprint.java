@@ -136,7 +136,7 @@ public final class Footprint {
     }
   }
 
-  private static long liveBytes() {
+  static long liveBytes() {
     MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
     memory.gc();
     return memory.getHeapMemoryUsage().getUsed();

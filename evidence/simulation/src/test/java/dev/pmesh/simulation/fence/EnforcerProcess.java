@@ -130,7 +130,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
   }
 
   private boolean check(Flight flight) {
-    if (exit != null || policy.version() == 0) {
+    if (exit != null || policy.edition() == 0) {
       return false;
     }
     if (clock.read() - deadline >= 0) {
@@ -140,7 +140,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     if (!Policies.allows(policy, flight.flow)) {
       return false;
     }
-    flight.version = policy.version();
+    flight.version = policy.edition();
     flight.deadline = deadline;
     return true;
   }
@@ -179,7 +179,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
 
   private void report() {
     if (isDrained()) {
-      holder.drained(policy.version());
+      holder.drained(policy.edition());
     }
     if (exit != null && flights.isEmpty()) {
       holder.release();

@@ -27,16 +27,19 @@ final class FenceChecker {
 
   /** A root has applied a version and may hand it out. */
   void published(Node root, Policy policy) {
-    if (policy.version() == 0) {
+    if (policy.edition() == 0) {
       return;
     }
     int allowed = Policies.allowed(policy);
-    Integer earlier = allowedByVersion.putIfAbsent(policy.version(), allowed);
+    Integer earlier = allowedByVersion.putIfAbsent(policy.edition(), allowed);
     if (earlier == null) {
-      root.log(() -> "version " + policy.version() + " allows " + Integer.toBinaryString(allowed));
-      root.mark(policy.version() > acknowledged + 1 ? Mark.OVERLAPPING_CHANGES : Mark.COMMIT);
+      root.log(() -> "version " + policy.edition() + " allows " + Integer.toBinaryString(allowed));
+      if (policy.edition() > policy.version()) {
+        root.mark(Mark.CHOICES_COMMITTED);
+      }
+      root.mark(policy.edition() > acknowledged + 1 ? Mark.OVERLAPPING_CHANGES : Mark.COMMIT);
     } else if (earlier != allowed) {
-      world.fail("lost version: two policies were published as version " + policy.version());
+      world.fail("lost version: two policies were published as version " + policy.edition());
     }
   }
 

@@ -28,9 +28,9 @@ public final class FenceScenario {
   private @Nullable SimulatedDisk left;
   private boolean changing = true;
 
-  public FenceScenario(World world, int termsOfReserve) {
+  public FenceScenario(World world, int termsOfReserve, boolean consenting) {
     this.world = world;
-    mesh = new Mesh(world, termsOfReserve);
+    mesh = new Mesh(world, termsOfReserve, consenting);
     network = mesh.network;
   }
 

@@ -2,6 +2,7 @@ package dev.pmesh.simulation.fence;
 
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Seat;
@@ -17,7 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param publishedBefore for the checker: the newest version anywhere when this was appended
  */
 record LogEntry(
-    long term, long index, Voters voters, RootState state, Ledger.View view, long publishedBefore) {
+    long term,
+    long index,
+    Voters voters,
+    RootState state,
+    Ledger.View view,
+    Policy inForce,
+    long publishedBefore) {
 
   /** A Raft configuration, set at {@code index}. It is joint while the two lists differ. */
   record Voters(List<Seat> old, List<Seat> current, long index) {
@@ -36,19 +43,21 @@ record LogEntry(
   }
 
   static LogEntry seed(RootState state) {
+    Ledger ledger = new Ledger(state);
     List<Seat> founders = state.getDirectory().getRoster().getSeatsList();
     return new LogEntry(
-        1, 1, new Voters(founders, founders, 1), state, new Ledger(state).view(), 0);
+        1, 1, new Voters(founders, founders, 1), state, ledger.view(), ledger.inForce(), 0);
   }
 
   LogEntry then(long term, Voters voters, long published) {
-    return new LogEntry(term, index + 1, voters, state, view, published);
+    return new LogEntry(term, index + 1, voters, state, view, inForce, published);
   }
 
   LogEntry then(long term, Command command, long published) {
     Ledger ledger = new Ledger(state);
     ledger.apply(command);
-    return new LogEntry(term, index + 1, voters, ledger.save(), ledger.view(), published);
+    return new LogEntry(
+        term, index + 1, voters, ledger.save(), ledger.view(), ledger.inForce(), published);
   }
 
   boolean isNewerThan(@Nullable LogEntry other) {

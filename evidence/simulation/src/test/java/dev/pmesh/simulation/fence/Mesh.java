@@ -20,6 +20,10 @@ final class Mesh {
   final World world;
   final long term;
   final int size;
+
+  /** Whether most changes are members' choices. */
+  final boolean consenting;
+
   final Network network;
   final FenceChecker checker;
   final Reserving reserving;
@@ -39,10 +43,11 @@ final class Mesh {
   String lastFounder = "";
   final Restore restore = new Restore(this);
 
-  /** The highest version that was ever proposed. */
+  /** No version or edition that was ever proposed is higher. */
   long proposed;
 
-  Mesh(World world, int termsOfReserve) {
+  Mesh(World world, int termsOfReserve, boolean consenting) {
+    this.consenting = consenting;
     this.world = world;
     term = world.pick(List.of(1, 2, 5)) * SECOND;
     network = new Network(world, term);

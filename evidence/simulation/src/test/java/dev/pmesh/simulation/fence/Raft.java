@@ -1,6 +1,7 @@
 package dev.pmesh.simulation.fence;
 
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Outcome;
@@ -68,6 +69,10 @@ final class Raft {
 
   Ledger.@Nullable View view() {
     return applied == null ? null : applied.view();
+  }
+
+  Policy inForce() {
+    return applied.inForce();
   }
 
   RootState state() {
@@ -216,7 +221,7 @@ final class Raft {
         && voters.agree(voter -> copied.getOrDefault(voter, 0L) >= uncommitted.get(0).index())) {
       LogEntry entry = uncommitted.remove(0);
       if (!entry.view().suspended() && !mesh.restore.isUnderWay()) {
-        mesh.checker.committed(entry.view().policy().version(), entry.publishedBefore());
+        mesh.checker.committed(entry.inForce().edition(), entry.publishedBefore());
       }
       apply(entry);
       Runnable answer = answers.remove(entry.index());

@@ -126,7 +126,7 @@ final class RootProcess extends Node {
   private void publishReserves() {
     Ledger ledger = new Ledger(raft.state());
     root.reservesClear(ledger.reservesClear());
-    if (ledger.reservesClear() < published.policy().version()) {
+    if (ledger.reservesClear() < raft.inForce().edition()) {
       mark(Mark.FENCE_AWAITS_RESERVE);
     }
     var ask =
@@ -158,8 +158,12 @@ final class RootProcess extends Node {
       }
       // Stands for the jump to the time of day.
       long version = (view.suspended() ? mesh.proposed : view.policy().version()) + 1;
-      mesh.proposed = Math.max(mesh.proposed, version);
-      raft.submit(Policies.change(view.policy(), version, allowed, view.suspended()));
+      mesh.proposed = Math.max(mesh.proposed + (mesh.consenting ? 1 : 0), version);
+      raft.submit(
+          mesh.consenting && version > 1 && !view.suspended() && world.chance(0.6)
+              ? Policies.choose(raft.inForce().edition(), allowed)
+              : Policies.change(
+                  view.policy(), version, allowed, view.suspended(), mesh.consenting));
     }
   }
 
@@ -187,7 +191,9 @@ final class RootProcess extends Node {
 
   private void overtakeHolders() {
     long revision = root.witnessedRevision();
-    if (isMember() && raft.isLeader() && raft.view().isOutbid(revision, root.witnessed())) {
+    if (isMember()
+        && raft.isLeader()
+        && raft.view().isOutbid(revision, root.witnessed() > raft.inForce().edition())) {
       raft.submit(Ledger.command().setWitnessedRevision(revision).build());
     }
   }
@@ -332,8 +338,8 @@ final class RootProcess extends Node {
       root.suspend(published.lineage(), published.directory());
       return;
     }
-    mesh.checker.published(this, published.policy());
-    root.applied(published.lineage(), published.policy(), published.directory());
+    mesh.checker.published(this, raft.inForce());
+    root.applied(published.lineage(), raft.inForce(), published.directory());
     if (!serving) {
       serving = true;
       root.serve(self.getSeat().getIncarnation(), published.longestTermMillis() * MILLI);
@@ -358,7 +364,7 @@ final class RootProcess extends Node {
     if (isMember()) {
       Ledger.View view = raft.view();
       long fenced = Rosters.fenced(view.directory().getRoster(), clearReports.values());
-      mesh.acknowledge(this, Math.min(fenced, view.policy().version()));
+      mesh.acknowledge(this, Math.min(fenced, raft.inForce().edition()));
     }
   }
 

@@ -50,6 +50,11 @@ final class AuditEvidence implements Evidence {
     return touches.of(references);
   }
 
+  @Override
+  public Map<String, Members> members(Set<String> references) {
+    return touches.members(references);
+  }
+
   private Written written(long incarnation) {
     return byIncarnation.computeIfAbsent(incarnation, this::read);
   }

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.judge;
 
+import dev.pmesh.checker.Evidence.Members;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.checker.Timeline;
 import dev.pmesh.tidewell.judge.Stores.Row;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Works out all that blocked work touched, which the process that was blocked could not see. It
@@ -44,23 +47,44 @@ final class Touches {
   }
 
   Map<String, Provenance> of(Set<String> references) {
-    Map<String, Touched> found = new HashMap<>();
-    List<Reference.Skipped> skipped = new ArrayList<>();
-    for (String text : references) {
-      Reference reference = Reference.parse(text);
-      if (reference instanceof Reference.Work work) {
-        found.put(text, new Touched().replay(work.cause()));
-      } else if (reference instanceof Reference.Skipped record) {
-        skipped.add(record);
-      }
-    }
-    stores.records(skipped, (record, event) -> found.put(record.text(), touched(record, event)));
+    Map<String, Touched> found =
+        find(references, cause -> new Touched().replay(cause), this::touched);
     Set<Row> rows = new HashSet<>();
     found.values().forEach(touched -> rows.addAll(touched.rows));
     Map<Row, Provenance> stored = stores.rows(rows);
     Map<String, Provenance> all = new HashMap<>();
     found.forEach((text, touched) -> all.put(text, touched.with(stored)));
     return all;
+  }
+
+  /** A record is its actor's alone. A request may also have read of its target. */
+  Map<String, Members> members(Set<String> references) {
+    return find(
+        references,
+        cause ->
+            cause.batch().isEmpty()
+                ? new Members(List.of(cause.actor(), cause.target()), false)
+                : new Members(cause.batch(), cause.batch().size() > 1),
+        (record, event) -> new Members(List.of(event.cause().actor()), false));
+  }
+
+  private <T> Map<String, T> find(
+      Set<String> references,
+      Function<Cause, T> ofWork,
+      BiFunction<Reference.Skipped, Message, T> ofRecord) {
+    Map<String, T> found = new HashMap<>();
+    List<Reference.Skipped> skipped = new ArrayList<>();
+    for (String text : references) {
+      Reference reference = Reference.parse(text);
+      if (reference instanceof Reference.Work work) {
+        found.put(text, ofWork.apply(work.cause()));
+      } else if (reference instanceof Reference.Skipped record) {
+        skipped.add(record);
+      }
+    }
+    stores.records(
+        skipped, (record, event) -> found.put(record.text(), ofRecord.apply(record, event)));
+    return found;
   }
 
   private Touched touched(Reference.Skipped record, Message event) {

@@ -24,6 +24,9 @@ public final class PolicyText {
   /** The purpose of a reply to the member who asked, which every category allows. */
   private static final String REPLY = "tidewell.reply";
 
+  /** Names the member of each event, in a run with consent. */
+  public static final String MEMBER_HEADER = "m";
+
   /** The owner of every category. */
   public static final String OWNER = "privacy";
 
@@ -91,6 +94,15 @@ public final class PolicyText {
     for (Table table : workload.warehouse().tables()) {
       carrier(to, table.name(), "table");
       list(sources, table.name(), table.origin().label());
+    }
+
+    if (!workload.needingConsent().isEmpty()) {
+      workload
+          .needingConsent()
+          .forEach(p -> policy.withObjectProperty("consent").put(p, "opt_out"));
+      ObjectNode subjects = policy.putObject("subjects");
+      workload.tables().keySet().forEach(table -> subjects.put(table, "id"));
+      workload.topics().keySet().forEach(topic -> subjects.put(topic, MEMBER_HEADER));
     }
 
     ObjectNode declassifiers = policy.putObject("declassifiers");

@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -52,6 +53,14 @@ record GuardedUnit(Enforcer enforcer, Zone zone, Beliefs categories) implements 
   }
 
   @Override
+  public void belongTo(int member) {
+    Consent consent = enforcer.gate().lastPolicy().consent();
+    if (consent.isUsed()) {
+      zone.join(Label.PUBLIC.about(consent.of(member)), "a member");
+    }
+  }
+
+  @Override
   public CompletableFuture<Unit> declassify(String declassifier) {
     try (Scope scope = zone.bind()) {
       return enforcer
@@ -76,6 +85,9 @@ record GuardedUnit(Enforcer enforcer, Zone zone, Beliefs categories) implements 
   }
 
   private Label label(List<String> names) {
-    return enforcer.label(names.toArray(String[]::new));
+    Label label = enforcer.label(names.toArray(String[]::new));
+    return enforcer.gate().lastPolicy().consent().isUsed()
+        ? label.about(zone.label().subjects())
+        : label;
   }
 }

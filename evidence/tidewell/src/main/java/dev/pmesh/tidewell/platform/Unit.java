@@ -22,6 +22,9 @@ public interface Unit {
    */
   @Nullable CompletionStage<? extends Throwable> tryAdmit(List<String> categories, String route);
 
+  /** Says whose request it is. Call it before {@link #tryAdmit}. */
+  default void belongTo(int member) {}
+
   CompletableFuture<Unit> declassify(String declassifier);
 
   /** The enforcer's incarnation and the zone's id, by which the audit knows this work. */

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  *
  * @param fenceMs how long each accepted change to the policy took to be acknowledged
  * @param backlog acknowledged events that a consumer had not reached when the run was stopped
+ * @param consent the checker's counts about members' choices; empty if there were none
  * @param routes the waits of completed requests, by "window/kind"
  * @param failures how often each cause made a step fail
  */
@@ -41,6 +42,7 @@ public record Result(
     long transfersJudged,
     long blocksJudged,
     long declassificationsJudged,
+    Map<String, Long> consent,
     List<Report.Promise> promises,
     List<String> examples,
     Map<String, Measures> windows,
@@ -65,9 +67,10 @@ public record Result(
     Share first = shares.get(0);
     Share.Outline run = first.outline();
     Readings readings = shares.stream().map(Share::readings).reduce(Readings.NONE, Readings::plus);
+    Findings findings = Findings.merge(shares.stream().map(Share::findings).toList());
     Report report =
         Report.of(
-            Findings.merge(shares.stream().map(Share::findings).toList()),
+            findings,
             run.topicsByConsumer(),
             shares.stream().allMatch(Share::drained) && missing(shares).isEmpty());
     Map<String, Measures> windows = new LinkedHashMap<>();
@@ -96,6 +99,7 @@ public record Result(
         report.deliveries(),
         report.blocks(),
         report.declassifications(),
+        findings.ofConsent(),
         report.promises(),
         report.examples(),
         windows,

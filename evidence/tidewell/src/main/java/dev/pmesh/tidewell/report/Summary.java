@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.report;
 
+import com.google.common.base.Joiner;
 import dev.pmesh.checker.Report;
 import dev.pmesh.checker.Traffic;
 import dev.pmesh.tidewell.judge.Answer;
@@ -173,6 +174,11 @@ public final class Summary {
         found.unaudited(),
         result.needlessBlocks(),
         result.backlog());
+    if (!result.consent().isEmpty()) {
+      line(
+          "consent: %s",
+          Joiner.on(", ").withKeyValueSeparator(" ").join(result.consent()).replace('_', ' '));
+    }
     some(result.examples().stream().map(example -> "  " + example).toList());
     some(result.problems().stream().map(problem -> "PROBLEM " + problem).toList());
   }

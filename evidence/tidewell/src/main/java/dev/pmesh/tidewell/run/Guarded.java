@@ -2,6 +2,9 @@ package dev.pmesh.tidewell.run;
 
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.checker.Findings;
+import dev.pmesh.checker.History;
+import dev.pmesh.checker.HistoryWriter;
+import dev.pmesh.checker.Judge;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
@@ -21,9 +24,11 @@ import dev.pmesh.tidewell.workload.Event.Change;
 import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Rules;
 import dev.pmesh.tidewell.workload.Workload;
+import dev.pmesh.tidewell.workload.WorkloadException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,11 +50,17 @@ final class Guarded implements Mode {
   private final Workload workload;
   private final Plan plan;
   private final ClusterFolder folder;
+  private final Path history;
   private final PolicyText text;
   private final AdminClient admin;
   private final Consumer<String> progress;
 
-  Guarded(Workload workload, Plan plan, ClusterFolder folder, Consumer<String> progress) {
+  Guarded(
+      Workload workload, Plan plan, ClusterFolder folder, Path history, Consumer<String> progress) {
+    if (plan.hosts() > 1 && !workload.needingConsent().isEmpty()) {
+      throw new WorkloadException("a workload with withdrawals runs on one machine");
+    }
+    this.history = history;
     this.workload = workload;
     this.plan = plan;
     this.folder = folder;
@@ -81,6 +92,7 @@ final class Guarded implements Mode {
       new OnCall(plan, folder.credentials(Role.OPERATOR), admin, progress)
           .watchUntil(start + RunClock.micros(workload.duration()));
     }
+    Runnable awaitChoices = withdraw(start);
     List<Answer> answers = new ArrayList<>();
     Rules rules = workload.rules();
     for (Change change : workload.timeline(Change.class)) {
@@ -90,6 +102,7 @@ final class Guarded implements Mode {
       answers.add(answer);
       progress.accept(Summary.describe(answer));
     }
+    awaitChoices.run();
     if (plan.hosts() > 1) {
       byte[] stored = Json.MAPPER.writeValueAsBytes(answers);
       try (Enforcer enforcer = inspector()) {
@@ -98,6 +111,16 @@ final class Guarded implements Mode {
       }
     }
     return answers;
+  }
+
+  private Runnable withdraw(long start) throws IOException {
+    if (workload.needingConsent().isEmpty()) {
+      return () -> {};
+    }
+    History choices = HistoryWriter.create(history.resolve(Judge.CHOICES), "members");
+    Withdrawing members = new Withdrawing(plan.clock(), admin.consent(), choices);
+    members.schedule(workload, start);
+    return () -> progress.accept(members.await());
   }
 
   private static boolean mayHitADatabase(Fault fault) {

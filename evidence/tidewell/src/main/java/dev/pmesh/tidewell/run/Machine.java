@@ -88,7 +88,7 @@ final class Machine {
     this.mode =
         job.options().baseline()
             ? new Mode.WithoutMesh(workload, job.options().peer(), nodes.credentials(Role.OPERATOR))
-            : new Guarded(workload, plan, nodes, this::say);
+            : new Guarded(workload, plan, nodes, folder.history(), this::say);
   }
 
   Share run() throws IOException, SQLException, ExecutionException, InterruptedException {

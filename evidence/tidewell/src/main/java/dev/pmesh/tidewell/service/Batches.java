@@ -31,7 +31,11 @@ final class Batches implements Platform.Subscriber {
     this.setting = setting;
     this.interpreter = interpreter;
     this.flow = flow;
-    this.needsActors = flow.root().tree().anyMatch(step -> step.key() == Step.Key.EACH);
+    this.needsActors =
+        flow.root()
+            .tree()
+            .anyMatch(
+                step -> step.key() == Step.Key.EACH || setting.recorder().needsConsent(step.to()));
   }
 
   @Override
@@ -53,6 +57,7 @@ final class Batches implements Platform.Subscriber {
         new Work(
             setting.platform().current(), cause, second, setting.now() + DEADLINE_MICROS, truth);
     setting.recorder().received(work, flow.topic(), truth, from);
+    setting.recorder().reached(work, flow.service(), actors, from);
     BusyWork.spend(setting.service().cpuMicros());
     Outcome outcome = interpreter.runBelow(flow.root(), work, cause.seed()).join();
     last.end = setting.now();

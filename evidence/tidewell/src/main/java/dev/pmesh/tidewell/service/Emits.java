@@ -1,9 +1,12 @@
 package dev.pmesh.tidewell.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Wait;
+import dev.pmesh.tidewell.plan.PolicyText;
 import dev.pmesh.tidewell.platform.Platform.Emitter;
 import dev.pmesh.tidewell.traffic.Draws;
 import dev.pmesh.tidewell.wire.Message;
@@ -47,10 +50,12 @@ final class Emits {
   private static final long METADATA_PAUSE_MILLIS = 20;
 
   private final Setting setting;
+  private final boolean namesMembers;
   private final Map<Integer, Emitter> emitters = new HashMap<>();
 
   Emits(Setting setting, int instance) {
     this.setting = setting;
+    this.namesMembers = !setting.workload().needingConsent().isEmpty();
     Map<String, Object> settings = new HashMap<>(SETTINGS);
     if (setting.plan().addresses(setting.service().name()).size() >= INSTANCES_FOR_HOMES) {
       settings.put(KafkaSettings.HOME_BROKER, instance + setting.service().name().hashCode());
@@ -123,6 +128,11 @@ final class Emits {
       var record =
           new ProducerRecord<byte[], byte[]>(
               topic.name(), event.encode(Draws.bytes(topic.size(), seed)));
+      if (namesMembers) {
+        record
+            .headers()
+            .add(PolicyText.MEMBER_HEADER, Integer.toString(work.cause.actor()).getBytes(UTF_8));
+      }
       starting = Thread.currentThread();
       try {
         Objects.requireNonNull(emitters.get(setting.plan().queueOf(topic)))

@@ -92,6 +92,7 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
     Provenance truth = setting.truths().of(categories);
     long from = setting.now();
     try {
+      work.unit.belongTo(call.cause().actor());
       var denial = work.unit.tryAdmit(categories, flow.name());
       if (denial != null) {
         return setting.recorder().denied(work, flow.service(), truth, from, denial);

@@ -1,6 +1,7 @@
 package dev.pmesh.tidewell.service;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import dev.pmesh.checker.History;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.enforcer.BlockedException;
@@ -11,7 +12,9 @@ import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.wire.Outcome;
 import dev.pmesh.tidewell.wire.Reference;
+import dev.pmesh.tidewell.workload.Workload;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,6 +28,9 @@ final class Recorder {
   private static final Logger log = LoggerFactory.getLogger(Recorder.class);
   private static final int TIME_ONE_IN = 32;
 
+  /** What is made of more members' data is an aggregate, which no withdrawal recalls. */
+  private static final int MOST_MEMBERS_FOLLOWED = 8;
+
   /** A longer sample is a thread that lost its core, not the cost of an entry. */
   private static final long LONGEST_SAMPLE_NANOS = 50_000;
 
@@ -32,6 +38,7 @@ final class Recorder {
   private final History history;
   private final RunClock clock;
   private final Meter meter;
+  private final Set<String> needingConsent;
   private volatile long start = Long.MAX_VALUE;
 
   /** The times of a consumer's last batch, by which the entries of its next one are dated. */
@@ -40,7 +47,10 @@ final class Recorder {
     volatile double second = -1;
   }
 
-  Recorder(String service, History history, RunClock clock, Meter meter) {
+  Recorder(Workload workload, String service, History history, RunClock clock, Meter meter) {
+    this.needingConsent =
+        Set.copyOf(
+            Maps.filterValues(workload.purposes(), workload.needingConsent()::contains).keySet());
     this.service = service;
     this.history = history;
     this.clock = clock;
@@ -78,6 +88,26 @@ final class Recorder {
   /** A payload reached a destination, through a check that came after {@code from}. */
   void delivered(Work work, String destination, Provenance payload, long from) {
     record(work.second, h -> h.delivered(destination, payload, from, clock.micros(), service));
+    if (needsConsent(destination)) {
+      List<Integer> batch = work.cause.batch();
+      if (batch.size() <= MOST_MEMBERS_FOLLOWED) {
+        reached(work, destination, batch.isEmpty() ? List.of(work.cause.actor()) : batch, from);
+      }
+    }
+  }
+
+  /** Data of these members reached a destination, through a check that came after {@code from}. */
+  void reached(Work work, String destination, List<Integer> members, long from) {
+    if (needsConsent(destination)) {
+      long to = clock.micros();
+      for (int member : members) {
+        record(work.second, h -> h.reached(member, destination, from, to));
+      }
+    }
+  }
+
+  boolean needsConsent(String destination) {
+    return needingConsent.contains(destination);
   }
 
   /** The work was handed a payload, so its label must now cover what that came from. */

@@ -73,7 +73,7 @@ public final class ServiceMain {
             new Draws(workload),
             truths,
             meter,
-            new Recorder(instance.service(), newHistory(), plan.clock(), meter));
+            new Recorder(workload, instance.service(), newHistory(), plan.clock(), meter));
     this.emits = new Emits(setting, instance.index());
     Rows rows = new Rows(setting);
     Deliveries deliveries = new Deliveries(setting, folder.process(instance.name()));

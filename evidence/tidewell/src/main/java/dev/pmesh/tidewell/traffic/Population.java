@@ -50,7 +50,7 @@ public final class Population {
     return categories;
   }
 
-  int actor(SplittableRandom random) {
+  public int actor(SplittableRandom random) {
     return actors.draw(random);
   }
 

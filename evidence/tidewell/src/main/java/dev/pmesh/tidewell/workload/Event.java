@@ -26,6 +26,15 @@ public sealed interface Event {
     }
   }
 
+  /**
+   * Members who withdraw their consent to some purposes, at a steady rate.
+   *
+   * @param grantAfter the seconds after which each grants it again
+   */
+  record Withdrawals(
+      double at, double lasts, double perSecond, List<String> purposes, double grantAfter)
+      implements Event {}
+
   /** One request by the first hot member. */
   record Probe(double at, Flow.Request kind) implements Event {}
 

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 final class TimelineReader {
   private static final List<String> CHANGES = words(Change.Op.values());
   private static final List<String> OPS =
-      Stream.of(CHANGES, List.of("request"), words(Fault.Op.values()))
+      Stream.of(CHANGES, List.of("request", "withdraw"), words(Fault.Op.values()))
           .flatMap(List::stream)
           .toList();
 
@@ -40,7 +40,24 @@ final class TimelineReader {
     if (op.equals("request")) {
       return new Event.Probe(at, flow(Flow.Request.class, entry.get("kind"), "request"));
     }
+    if (op.equals("withdraw")) {
+      return withdrawals(entry, at);
+    }
     return CHANGES.contains(op) ? change(entry, at) : fault(entry, at);
+  }
+
+  private Event withdrawals(Field entry, double at) {
+    Field purposes = entry.get("purposes");
+    if (purposes.items().isEmpty()) {
+      throw purposes.error("needs at least one purpose");
+    }
+    Field back = entry.get("grant_after_s");
+    return new Event.Withdrawals(
+        at,
+        time.applyAsDouble(entry.get("for_s")),
+        entry.get("per_s").number(0, 100_000),
+        purposes.list(purpose -> names.resolve(Kind.PURPOSE, purpose)),
+        back.present() ? time.applyAsDouble(back) : Double.POSITIVE_INFINITY);
   }
 
   private Change change(Field entry, double at) {

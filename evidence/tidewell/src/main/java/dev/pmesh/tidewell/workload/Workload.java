@@ -36,6 +36,14 @@ public record Workload(
     return purposes;
   }
 
+  /** The purposes from which members withdraw. If there are none, the run uses no consent. */
+  public List<String> needingConsent() {
+    return timeline(Event.Withdrawals.class).stream()
+        .flatMap(wave -> wave.purposes().stream())
+        .distinct()
+        .toList();
+  }
+
   /** The flows of one kind, in file order. */
   public <F extends Flow> List<F> flows(Class<F> kind) {
     return flows.stream().filter(kind::isInstance).map(kind::cast).toList();

@@ -1,0 +1,123 @@
+package dev.pmesh.benchmarks.control;
+
+import static dev.pmesh.benchmarks.control.Figures.millis;
+import static dev.pmesh.benchmarks.control.Figures.print;
+import static dev.pmesh.benchmarks.control.Figures.spread;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.admin.ConsentClient;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Times withdrawals, each a call of its own, under a fleet of real enforcers. */
+@Command(name = "ConsentBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class ConsentBenchmark implements Callable<Integer> {
+  private static final int MEMBERS = 60_000_000;
+  private static final String POLICY =
+      """
+      purposes: [ads]
+      categories: {}
+      destinations: {service: {kind: service, carrier: true}}
+      consent: {ads: opt_out}
+      """;
+
+  @Option(names = "--enforcers")
+  private int enforcers = 1_800;
+
+  @Option(names = "--cells")
+  private int cells = 1;
+
+  @Option(
+      names = "--imported",
+      description = "Withdrawals that are there before the enforcers start.")
+  private int imported = 600_000;
+
+  @Option(names = "--rate", description = "Withdrawals a second.")
+  private int rate = 1_000;
+
+  @Option(names = "--seconds", description = "Of each of three rounds. The first warms up.")
+  private int seconds = 20;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Executor callers = Executors.newCachedThreadPool();
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new ConsentBenchmark()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path dir = Files.createTempDirectory("pmesh-consent");
+    print("%d enforcers, %d cells; logs in %s", enforcers, cells, dir);
+    try (Fleet fleet = new Fleet(dir, cells, 4_000, 90_000);
+        var admin = new AdminClient(fleet.credentials(Role.ADMIN, "admin"), fleet.seeds())) {
+      long version = fleet.applyFirst(POLICY);
+      ConsentClient consent = admin.consent();
+      long start = System.nanoTime();
+      consent.apply(withdrawals(imported));
+      print("import of %d: %.0f ms", imported, millis(start, System.nanoTime()));
+      start = System.nanoTime();
+      fleet.startEnforcers(enforcers, 0);
+      print("mass start, JVMs included: %.0f ms", millis(start, fleet.awaitLeases(version, start)));
+      for (int round = 0; round < 3; round++) {
+        round(fleet, consent);
+      }
+    }
+    MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+    return 0;
+  }
+
+  private void round(Fleet fleet, ConsentClient consent) throws InterruptedException {
+    Duration roots = Fleet.cpu(fleet.roots);
+    Duration wardens = Fleet.cpu(fleet.wardens);
+    Duration hosts = Fleet.cpu(fleet.hosts);
+    long start = System.nanoTime();
+    List<CompletableFuture<Double>> waits = new ArrayList<>();
+    for (long i = 0; i < (long) rate * seconds; i++) {
+      long due = start + TimeUnit.SECONDS.toNanos(i) / rate;
+      TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
+      List<Choice> one = withdrawals(1);
+      waits.add(
+          CompletableFuture.supplyAsync(
+              () -> {
+                consent.apply(one);
+                return millis(due, System.nanoTime());
+              },
+              callers));
+    }
+    print(
+        "withdrawal, fence included: %s",
+        spread(waits.stream().map(CompletableFuture::join).toList()));
+    double took = millis(start, System.nanoTime());
+    print(
+        "  cores: roots %.2f, wardens %.2f, enforcers %.2f; lapsed leases: %d",
+        Fleet.cpu(fleet.roots).minus(roots).toMillis() / took,
+        Fleet.cpu(fleet.wardens).minus(wardens).toMillis() / took,
+        Fleet.cpu(fleet.hosts).minus(hosts).toMillis() / took,
+        fleet.lapsesSince(start));
+  }
+
+  private List<Choice> withdrawals(int count) {
+    return random
+        .longs(count, 0, MEMBERS)
+        .mapToObj(member -> new Choice(member, Choice.Action.WITHDRAW, "ads"))
+        .toList();
+  }
+}

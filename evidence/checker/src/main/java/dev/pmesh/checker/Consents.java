@@ -1,0 +1,64 @@
+package dev.pmesh.checker;
+
+import dev.pmesh.checker.Timeline.Standing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Members' choices over time. Each consents at first, and a choice may be in force from when it was
+ * sent until a later one is acknowledged.
+ */
+final class Consents implements History {
+  private record Choice(boolean allows, long sentAt, long acknowledgedAt) {}
+
+  private static final Choice AT_FIRST = new Choice(true, Long.MIN_VALUE, Long.MIN_VALUE);
+
+  private final Timeline timeline;
+  private final Tally tally;
+  private final Map<String, Map<Long, List<Choice>>> byPurpose = new HashMap<>();
+
+  Consents(Timeline timeline, Tally tally) {
+    this.timeline = timeline;
+    this.tally = tally;
+  }
+
+  @Override
+  public void chose(long member, String purpose, boolean allows, long from, long to) {
+    tally.count(allows ? Count.GRANTS : Count.WITHDRAWALS);
+    byPurpose
+        .computeIfAbsent(purpose, first -> new HashMap<>())
+        .computeIfAbsent(member, first -> new ArrayList<>(List.of(AT_FIRST)))
+        .add(new Choice(allows, from, to));
+  }
+
+  boolean isEmpty() {
+    return byPurpose.isEmpty();
+  }
+
+  /** How a flow of one member's data stands that was checked at some time in a span. */
+  Standing flow(long member, String destination, long from, long to) {
+    List<Choice> all =
+        byPurpose
+            .getOrDefault(timeline.first().purposes().get(destination), Map.of())
+            .getOrDefault(member, List.of(AT_FIRST));
+    long earliest = Math.min(from, to) - timeline.skewMicros();
+    long latest = Math.max(from, to) + timeline.skewMicros();
+    boolean some = false;
+    boolean every = true;
+    for (Choice choice : all) {
+      if (choice.sentAt <= latest
+          && all.stream()
+              .noneMatch(
+                  next -> next.sentAt > choice.acknowledgedAt && next.acknowledgedAt < earliest)) {
+        some |= choice.allows;
+        every &= choice.allows;
+      }
+    }
+    if (some) {
+      return every ? Standing.ALLOWED : Standing.EITHER;
+    }
+    return Standing.FENCED;
+  }
+}
