@@ -46,7 +46,7 @@ public final class Choices {
   /** The members of one purpose. */
   record Roll(boolean optIn, MemberSet granted, MemberSet withdrawn, MemberSet onceErased) {
     boolean admits(long member) {
-      return optIn || onceErased.contains(member)
+      return (optIn || onceErased.contains(member))
           ? granted.contains(member)
           : !withdrawn.contains(member);
     }
@@ -79,6 +79,11 @@ public final class Choices {
   /** Whether the member was erased, and has granted nothing since. */
   public boolean isErased(long member) {
     return set(ERASED).contains(member);
+  }
+
+  /** Whether any member was ever erased. */
+  public boolean hasErasures() {
+    return sets.containsKey(ONCE_ERASED);
   }
 
   /** After these choices, in their order. */

@@ -42,7 +42,7 @@ final class MemberSet {
   /** The first 67 million keys get a leaf for each block. */
   private static int place(long key) {
     long block = key >>> BLOCK_BITS;
-    return (int) (block + ((block >>> 16) * 0x9E3779B97F4A7C15L >>> 48)) & (FAN * FAN - 1);
+    return (int) (block + (((block >>> 16) * 0x9E3779B97F4A7C15L) >>> 48)) & (FAN * FAN - 1);
   }
 
   private long[] leaf(int place) {
@@ -54,7 +54,7 @@ final class MemberSet {
     int sparse = sparseStart(leaf);
     for (int at = 1; at < sparse; at += DENSE) {
       if (leaf[at] == key >>> BLOCK_BITS) {
-        return (leaf[at + 1 + word(key)] >>> key & 1) != 0;
+        return ((leaf[at + 1 + word(key)] >>> key) & 1) != 0;
       }
     }
     return Arrays.binarySearch(leaf, sparse, leaf.length, key) >= 0;

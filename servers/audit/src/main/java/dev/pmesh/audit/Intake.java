@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 /** Judges, stores and answers writers' batches. One that is refused leaves the others alone. */
 final class Intake {
   private static final Set<Kind> ROOT_KINDS = Set.of(Kind.WAIVER, Kind.CONSENT);
-  private static final Set<Kind> ADMIN_KINDS = Set.of(Kind.DECISION, Kind.CORRECTION);
+  private static final Set<Kind> ADMIN_KINDS =
+      Set.of(Kind.DECISION, Kind.CORRECTION, Kind.DECLASSIFY);
 
   private final String warden;
   private final GroupCommit commit;

@@ -2,6 +2,8 @@ package dev.pmesh.protocol.admin;
 
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.internal.link.Failover;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
@@ -117,6 +119,11 @@ public final class ConsentClient {
   public MemberReport show(long member, boolean destinations) {
     var query = MemberQuery.newBuilder().setMember(member).setDestinations(destinations).build();
     return call(WHOLE_AUDIT, root -> root.show(query));
+  }
+
+  /** The current policy with all members' choices. */
+  public Policy inForce() {
+    return PolicyShelf.unpack(call(COMMIT, root -> root.inForce(Empty.getDefaultInstance())));
   }
 
   private <T> T call(Duration each, Function<ConsentsGrpc.ConsentsBlockingStub, T> call) {

@@ -57,9 +57,9 @@ public final class Ledger {
      * Whether holders ignore this directory and roster for those of a restore that was given up. If
      * they also have a later version it was not given up, and these roots must not outbid it.
      */
-    public boolean isOutbid(long witnessedRevision, long witnessedVersion) {
+    public boolean isOutbid(long witnessedRevision, boolean laterVersion) {
       return !suspended
-          && witnessedVersion <= policy.version()
+          && !laterVersion
           && witnessedRevision > directory.getRevision()
           && witnessedRevision < HIGHEST_REVISION;
     }
@@ -393,7 +393,7 @@ public final class Ledger {
   }
 
   private void overtake(long revision) {
-    if (view.isOutbid(revision, 0)) {
+    if (view.isOutbid(revision, false)) {
       Directory.Builder directory = view.directory.toBuilder();
       Seeds.revise(directory, revision + REVISIONS_TO_SPARE);
       view = new View(view.lineage, view.policy, directory.build(), view.longestTermMillis, false);

@@ -3,12 +3,14 @@ package dev.pmesh.control.root;
 import com.google.protobuf.Empty;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentsGrpc;
 import dev.pmesh.protocol.wire.Edition;
 import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.MemberQuery;
 import dev.pmesh.protocol.wire.MemberReport;
+import dev.pmesh.protocol.wire.PolicyUpdate;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 
@@ -45,6 +47,11 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
   @Override
   public void show(MemberQuery query, StreamObserver<MemberReport> out) {
     Replies.one(out, () -> reports.of(query));
+  }
+
+  @Override
+  public void inForce(Empty request, StreamObserver<PolicyUpdate> out) {
+    Replies.one(out, () -> PolicyShelf.pack(reads.get().inForce()));
   }
 
   private static Edition edition(long number) {

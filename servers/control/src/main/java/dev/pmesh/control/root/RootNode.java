@@ -341,7 +341,7 @@ public final class RootNode implements Closeable {
     }
     if (later && current.foundedWithin(ROLLBACK_WATCH)) {
       submit(Suspension.below(version, 0, config.longestTerm()));
-    } else if (!later && view.isOutbid(revision, 0)) {
+    } else if (view.isOutbid(revision, later)) {
       submit(Ledger.command().setWitnessedRevision(revision));
     }
   }

@@ -53,6 +53,7 @@ public final class Access implements ServerInterceptor {
           entry("Consents/Stamp", Set.of(ADMIN, SERVICE)),
           entry("Consents/Change", Set.of(ADMIN, SERVICE)),
           entry("Consents/Fence", Set.of(ADMIN, SERVICE)),
+          entry("Consents/InForce", Set.of(ADMIN)),
           entry("Consents/Show", EnumSet.of(ADMIN, SERVICE, AUDITOR)),
           entry("Admin/Commit", Set.of(ADMIN)),
           entry("Admin/Shadow", Set.of(ADMIN)),

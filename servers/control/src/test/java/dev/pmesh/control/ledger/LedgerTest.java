@@ -166,9 +166,9 @@ class LedgerTest {
   void aLaterDirectoryIsOvertakenUnlessItsRestoreWasResumedOrTheseRootsAreSuspended() {
     Command witnessed = Ledger.command().setWitnessedRevision(5_000).build();
     Ledger ledger = new Ledger(NEW);
-    assertThat(ledger.view().isOutbid(5_000, 1)).isFalse();
-    assertThat(ledger.view().isOutbid(Long.MAX_VALUE, 0)).isFalse();
-    assertThat(ledger.view().isOutbid(5_000, 0)).isTrue();
+    assertThat(ledger.view().isOutbid(5_000, true)).isFalse();
+    assertThat(ledger.view().isOutbid(Long.MAX_VALUE, false)).isFalse();
+    assertThat(ledger.view().isOutbid(5_000, false)).isTrue();
 
     ledger.apply(witnessed);
     Ledger.View overtaken = ledger.view();

@@ -1,6 +1,8 @@
 package dev.pmesh.cli.control;
 
 import dev.pmesh.cli.Output;
+import dev.pmesh.cli.sql.MembersRows;
+import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.policy.Members;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.internal.link.StampedChoices;
@@ -8,9 +10,11 @@ import dev.pmesh.protocol.wire.MemberReport;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code pmesh consent show}. */
@@ -21,17 +25,29 @@ public final class MemberCommand extends AdminCommand {
   @Parameters(paramLabel = "MEMBER", description = "A number, a UUID or a text.")
   private String member;
 
+  @Mixin private MembersRows databases;
+
   @Override
   int run(AdminClient admin) {
     MemberReport report = admin.consent().show(Members.checkedKey(member), true);
     report.getGapsList().forEach(gap -> output.note("warning: " + gap));
+    MembersRows.Found held =
+        databases.visit(
+            control,
+            new RemoteRegistry(admin.registry()),
+            admin.policy(),
+            rows -> rows.count(member));
+    held.problems().forEach(problem -> output.note("warning: " + problem));
+    Map<String, Object> fields = Fields.of(report);
+    fields.put("stores", report.getStoresMap());
+    fields.put("databases", held);
     output.result(
-        Fields.of(report),
-        lines(report).stream().map(Output::printable).collect(Collectors.joining("\n")));
+        fields,
+        lines(report, held).stream().map(Output::printable).collect(Collectors.joining("\n")));
     return OK;
   }
 
-  private List<String> lines(MemberReport report) {
+  private List<String> lines(MemberReport report, MembersRows.Found held) {
     List<String> lines = new ArrayList<>();
     lines.add("Member " + member + (report.getErased() ? " is erased" : ""));
     for (var standing : report.getStandingsList()) {
@@ -56,6 +72,7 @@ public final class MemberCommand extends AdminCommand {
     lines.add("Stores that name their members:");
     new TreeMap<>(report.getStoresMap())
         .forEach((store, by) -> lines.add("  " + store + ", by " + by));
+    lines.add("The member's rows: " + held.describe());
     lines.add("Destinations that may have had the member's data:");
     for (var to : report.getDestinationsList()) {
       lines.add(

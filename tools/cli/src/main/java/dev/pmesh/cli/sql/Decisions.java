@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Credentials;
@@ -31,6 +32,10 @@ final class Decisions implements AutoCloseable {
 
   Policy policy() {
     return admin.policy();
+  }
+
+  ConsentClient consent() {
+    return admin.consent();
   }
 
   String who() {

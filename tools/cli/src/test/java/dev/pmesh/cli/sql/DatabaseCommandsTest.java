@@ -5,20 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.cli.Pmesh;
-import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.GuardedDataSource;
-import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -26,12 +21,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import javax.sql.DataSource;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class DatabaseCommandsTest {
+class DatabaseCommandsTest extends OnALocalCluster {
   private static final String POLICY =
       """
       purposes: [matchmaking, ads]
@@ -53,13 +45,6 @@ class DatabaseCommandsTest {
       declassifiers:
         mislabelled: {by: [app], remove: [religion], add: [hobby], approved_by: [privacy]}
       """;
-
-  @TempDir Path dir;
-
-  @AfterEach
-  void down() {
-    pmesh(0, "down");
-  }
 
   @Test
   void aDatabaseIsEnrolledAndALabelCorrectedWithItsOwnersApproval() throws Exception {
@@ -171,21 +156,5 @@ class DatabaseCommandsTest {
                   : statement.getUpdateCount() == 1)
           .isTrue();
     }
-  }
-
-  private DataSource plain(Credentials credentials) {
-    return Postgres.dataSource(cluster().topology().shard(0), credentials);
-  }
-
-  private ClusterFolder cluster() {
-    return new ClusterFolder(dir.resolve("cluster"));
-  }
-
-  private String file(String name, String text) throws IOException {
-    return Files.writeString(dir.resolve(name), text).toString();
-  }
-
-  private String pmesh(int expectedCode, String... args) {
-    return Pmesh.run(cluster().dir(), expectedCode, args);
   }
 }

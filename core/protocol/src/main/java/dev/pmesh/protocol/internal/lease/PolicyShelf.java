@@ -10,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A grantor's last few editions, so that each update is encoded once for all its holders. */
-final class PolicyShelf {
+public final class PolicyShelf {
   private static final int VERSIONS_KEPT = 5;
   private static final int EDITIONS_KEPT = 64;
   private static final long NO_BASE = -1;
@@ -18,6 +18,17 @@ final class PolicyShelf {
   private final NavigableMap<Long, Policy> kept = new TreeMap<>();
   private final Map<Long, PolicyUpdate> updates = new HashMap<>();
   private Policy newest = Policy.EMPTY;
+
+  /** A policy in force, as one message. */
+  public static PolicyUpdate pack(Policy policy) {
+    PolicyShelf shelf = new PolicyShelf();
+    shelf.add(policy);
+    return shelf.whole();
+  }
+
+  public static Policy unpack(PolicyUpdate whole) {
+    return whole.getVersion() == 0 ? Policy.EMPTY : apply(whole, Policy.EMPTY);
+  }
 
   long version() {
     return newest.edition();

@@ -53,7 +53,8 @@ public final class Channels implements AutoCloseable {
   private NettyChannelBuilder builder(String address) {
     return GrpcTls.own(GrpcTls.channel(address, credentials, peer -> peer.role() == Role.CONTROL))
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        // A whole policy comes with all members' choices.
+        .maxInboundMessageSize(Integer.MAX_VALUE)
         .flowControlWindow(WINDOW_BYTES)
         .intercept(new OnBehalf(), nearingEnd)
         .idleTimeout(30, TimeUnit.SECONDS)
