@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -91,9 +90,10 @@ final class Stores implements AutoCloseable {
 
   private void readPartition(List<Skipped> wanted, BiConsumer<Skipped, Message> found) {
     Flow.Consumer flow = (Flow.Consumer) workload.flows().get(wanted.get(0).consumer());
-    int queue = plan.queueOf(Objects.requireNonNull(workload.topics().get(flow.topic())));
+    int number = wanted.get(0).partition();
+    int queue = plan.spread().queueOf(number);
     KafkaConsumer<byte[], byte[]> reader = readers.computeIfAbsent(queue, this::reader);
-    TopicPartition partition = new TopicPartition(flow.topic(), wanted.get(0).partition());
+    TopicPartition partition = new TopicPartition(flow.topic(), plan.spread().partitionOf(number));
     NavigableMap<Long, Skipped> byOffset = new TreeMap<>();
     wanted.forEach(record -> byOffset.put(record.offset(), record));
     reader.assign(List.of(partition));

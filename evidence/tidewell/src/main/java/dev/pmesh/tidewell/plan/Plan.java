@@ -52,9 +52,8 @@ public record Plan(
         .toList();
   }
 
-  /** The Kafka cluster that holds a topic. Queues share clusters when there are too few. */
-  public int queueOf(Workload.Topic topic) {
-    return topic.queue() % queues.size();
+  public Spread spread() {
+    return new Spread(queues.size());
   }
 
   /** The shard that has a member's row. */

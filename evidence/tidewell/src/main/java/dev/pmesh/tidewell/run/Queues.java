@@ -148,20 +148,21 @@ final class Queues {
     long sum = 0;
     try {
       for (Flow.Consumer consumer : consumers) {
-        int queue = plan.queueOf(Objects.requireNonNull(workload.topics().get(consumer.topic())));
-        Brokers brokers = open.computeIfAbsent(queue, this::connect);
-        Map<TopicPartition, OffsetAndMetadata> committed =
-            await(
-                brokers
-                    .admin()
-                    .listConsumerGroupOffsets(consumer.name())
-                    .partitionsToOffsetAndMetadata());
-        for (var end : brokers.ends(List.of(consumer.topic())).entrySet()) {
-          OffsetAndMetadata at = committed.get(end.getKey());
-          if ((at == null ? 0 : at.offset()) < end.getValue()) {
-            return Optional.empty();
+        for (int queue = 0; queue < plan.queues().size(); queue++) {
+          Brokers brokers = open.computeIfAbsent(queue, this::connect);
+          Map<TopicPartition, OffsetAndMetadata> committed =
+              await(
+                  brokers
+                      .admin()
+                      .listConsumerGroupOffsets(consumer.name())
+                      .partitionsToOffsetAndMetadata());
+          for (var end : brokers.ends(List.of(consumer.topic())).entrySet()) {
+            OffsetAndMetadata at = committed.get(end.getKey());
+            if ((at == null ? 0 : at.offset()) < end.getValue()) {
+              return Optional.empty();
+            }
+            sum += end.getValue();
           }
-          sum += end.getValue();
         }
       }
       return Optional.of(sum);
@@ -195,9 +196,10 @@ final class Queues {
   private Map<String, Integer> partitions(int queue) {
     Map<String, Integer> partitions = new LinkedHashMap<>();
     workload.topics().values().stream()
-        .filter(topic -> plan.queueOf(topic) == queue)
         .sorted(Comparator.comparing(Topic::name))
-        .forEach(topic -> partitions.put(topic.name(), topic.partitions()));
+        .forEach(
+            topic ->
+                partitions.put(topic.name(), plan.spread().partitionsInEach(topic.partitions())));
     // Last, so that the workload's topics are dealt as on the other sides.
     if (queue == 0 && plan.options().peer()) {
       partitions.put(BlockTopic.NAME, BlockTopic.PARTITIONS);

@@ -3,14 +3,19 @@ package dev.pmesh.tidewell.service;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Wait;
+import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.RunClock;
+import dev.pmesh.tidewell.plan.Spread;
 import dev.pmesh.tidewell.platform.Platform;
+import dev.pmesh.tidewell.platform.Platform.Subscription;
 import dev.pmesh.tidewell.traffic.Cause;
 import dev.pmesh.tidewell.wire.Message;
 import dev.pmesh.tidewell.wire.Outcome;
 import dev.pmesh.tidewell.wire.Reference;
 import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Step;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -24,10 +29,14 @@ final class Batches implements Platform.Subscriber {
   private final Setting setting;
   private final Interpreter interpreter;
   private final Flow.Consumer flow;
+  private final Spread spread;
+  private final int queue;
   private final boolean needsActors;
   private final Recorder.LastBatch last = new Recorder.LastBatch();
 
-  Batches(Setting setting, Interpreter interpreter, Flow.Consumer flow) {
+  private Batches(Setting setting, Interpreter interpreter, Flow.Consumer flow, int queue) {
+    this.spread = setting.plan().spread();
+    this.queue = queue;
     this.setting = setting;
     this.interpreter = interpreter;
     this.flow = flow;
@@ -36,6 +45,28 @@ final class Batches implements Platform.Subscriber {
             .tree()
             .anyMatch(
                 step -> step.key() == Step.Key.EACH || setting.recorder().needsConsent(step.to()));
+  }
+
+  /** Reads the consumer's topic in this instance's queues. */
+  static Subscription subscribe(
+      Setting setting, Interpreter interpreter, Flow.Consumer flow, int instance) {
+    Plan plan = setting.plan();
+    List<Subscription> all = new ArrayList<>();
+    for (int queue : plan.spread().queuesReadBy(instance, plan.addresses(flow.service()).size())) {
+      Batches batches = new Batches(setting, interpreter, flow, queue);
+      all.add(setting.platform().subscribe(plan.queues().get(queue), flow, batches));
+    }
+    return new Subscription() {
+      @Override
+      public void rewind(Instant to) {
+        all.forEach(one -> one.rewind(to));
+      }
+
+      @Override
+      public void close() {
+        all.forEach(Subscription::close);
+      }
+    };
   }
 
   @Override
@@ -78,6 +109,7 @@ final class Batches implements Platform.Subscriber {
   public void skipped(int partition, long offset, String auditId) {
     long now = setting.now();
     double second = setting.recorder().second(now);
+    int number = spread.numberOf(queue, partition);
     List<String> parties = List.of(flow.service(), flow.topic());
     setting.meter().count(second, Count.BLOCKS);
     setting
@@ -85,13 +117,16 @@ final class Batches implements Platform.Subscriber {
         .record(
             second,
             h -> {
-              String reference = new Reference.Skipped(flow.id(), partition, offset).text();
+              String reference = new Reference.Skipped(flow.id(), number, offset).text();
               h.blocked(parties, Provenance.NONE, auditId, now - AUDIT_MICROS, now, reference);
             });
     consumed(partition, offset);
   }
 
   private void consumed(int partition, long offset) {
-    setting.recorder().record(last.second, h -> h.consumed(flow.name(), partition, offset));
+    setting
+        .recorder()
+        .record(
+            last.second, h -> h.consumed(flow.name(), spread.numberOf(queue, partition), offset));
   }
 }

@@ -6,7 +6,9 @@ import dev.pmesh.checker.Provenance;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Wait;
+import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.PolicyText;
+import dev.pmesh.tidewell.plan.Spread;
 import dev.pmesh.tidewell.platform.Platform.Emitter;
 import dev.pmesh.tidewell.traffic.Draws;
 import dev.pmesh.tidewell.wire.Message;
@@ -28,7 +30,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Events to topics, with one producer for each Kafka cluster. */
+/** Events to topics, through one producer. */
 final class Emits {
   private static final Map<String, Object> SETTINGS =
       Map.of(
@@ -44,28 +46,36 @@ final class Emits {
           ProducerConfig.BUFFER_MEMORY_CONFIG,
           16L << 20);
 
-  /** With so many, a service loads the brokers evenly though each instance keeps to one. */
+  /** With so many a queue, a service loads the brokers evenly though each instance keeps to one. */
   private static final int INSTANCES_FOR_HOMES = 6;
 
   private static final long METADATA_PAUSE_MILLIS = 20;
 
   private final Setting setting;
   private final boolean namesMembers;
-  private final Map<Integer, Emitter> emitters = new HashMap<>();
+  private final Spread spread;
+  private final int queue;
+  private final @Nullable Emitter emitter;
 
   Emits(Setting setting, int instance) {
     this.setting = setting;
     this.namesMembers = !setting.workload().needingConsent().isEmpty();
+    this.spread = setting.plan().spread();
+    int number = instance + setting.service().name().hashCode();
+    boolean emits = !setting.destinations(Step.Op.EMIT).isEmpty();
+    this.queue = emits ? spread.queueWrittenBy(number) : 0;
+    this.emitter = emits ? connect(number) : null;
+  }
+
+  private Emitter connect(int number) {
+    Plan plan = setting.plan();
+    String service = setting.service().name();
     Map<String, Object> settings = new HashMap<>(SETTINGS);
-    if (setting.plan().addresses(setting.service().name()).size() >= INSTANCES_FOR_HOMES) {
-      settings.put(KafkaSettings.HOME_BROKER, instance + setting.service().name().hashCode());
+    if (plan.addresses(service).size() >= INSTANCES_FOR_HOMES * plan.queues().size()) {
+      settings.put(KafkaSettings.HOME_BROKER, spread.homeBrokerOf(number));
       settings.put(ProducerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG, 30_000);
     }
-    for (String topic : setting.destinations(Step.Op.EMIT)) {
-      emitters.computeIfAbsent(
-          setting.plan().queueOf(topic(topic)),
-          queue -> setting.platform().emitter(setting.plan().queues().get(queue), settings));
-    }
+    return setting.platform().emitter(plan.queues().get(queue), settings);
   }
 
   /** Sends every copy of a step. They share one future, since a request has many. */
@@ -135,8 +145,7 @@ final class Emits {
       }
       starting = Thread.currentThread();
       try {
-        Objects.requireNonNull(emitters.get(setting.plan().queueOf(topic)))
-            .send(work.unit, record, this);
+        Objects.requireNonNull(emitter).send(work.unit, record, this);
       } catch (RuntimeException e) {
         onCompletion(null, e);
       } finally {
@@ -182,7 +191,9 @@ final class Emits {
           .recorder()
           .record(
               work.second,
-              h -> h.acknowledged(stored.topic(), stored.partition(), stored.offset()));
+              h ->
+                  h.acknowledged(
+                      stored.topic(), spread.numberOf(queue, stored.partition()), stored.offset()));
     }
     return Outcome.OK;
   }
@@ -192,6 +203,8 @@ final class Emits {
   }
 
   void close() {
-    emitters.values().forEach(emitter -> emitter.close(Duration.ofSeconds(2)));
+    if (emitter != null) {
+      emitter.close(Duration.ofSeconds(2));
+    }
   }
 }

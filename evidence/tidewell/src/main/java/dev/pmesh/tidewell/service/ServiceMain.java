@@ -100,11 +100,8 @@ public final class ServiceMain {
             .start();
     for (Flow.Consumer consumer : workload.flows(Flow.Consumer.class)) {
       if (setting.runs(consumer)) {
-        int queue = plan.queueOf(Objects.requireNonNull(workload.topics().get(consumer.topic())));
-        Batches batches = new Batches(setting, interpreter, consumer);
         subscriptions.put(
-            consumer.name(),
-            setting.platform().subscribe(plan.queues().get(queue), consumer, batches));
+            consumer.name(), Batches.subscribe(setting, interpreter, consumer, instance.index()));
       }
     }
   }

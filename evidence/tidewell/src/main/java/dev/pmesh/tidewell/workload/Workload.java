@@ -100,5 +100,5 @@ public record Workload(
   }
 
   /** A topic on one of the queues. */
-  public record Topic(String name, String purpose, int queue, int partitions, Size size) {}
+  public record Topic(String name, String purpose, int partitions, Size size) {}
 }

@@ -131,10 +131,11 @@ final class WorkloadReader {
   }
 
   private Topic topic(String name, Field field) {
+    // Files may name a queue, but every queue has a share of each topic.
+    var unused = field.get("queue").whole(0, 7, 0);
     return new Topic(
         name,
         purpose(field),
-        field.get("queue").whole(0, 7, 0),
         shaping.scaled(field.get("partitions").whole(1, 100_000, 1)),
         StepReader.size(field.get("bytes")));
   }
