@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.internal.label;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.Gate;
@@ -9,13 +8,14 @@ import dev.pmesh.enforcer.Seal;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import dev.pmesh.policy.Policy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +35,6 @@ public final class LabelHeader {
   /** The first bit. Format 1 has no meaning, and starts with a label, whose first bit is clear. */
   private static final int FORMAT_2 = 1 << Policy.MEANING_BITS;
 
-  /**
-   * The first byte, before the meaning. A label's first byte has its own format in the high half.
-   */
-  private static final byte FORMAT_3 = 3;
-
   private LabelHeader() {}
 
   /** Adds the label to a record whose other headers are final. */
@@ -50,41 +45,21 @@ public final class LabelHeader {
       Topic topic,
       Label label,
       Policy policy) {
-    byte[] prefix = Ints.toByteArray(policy.meaning(label));
-    prefix[0] = FORMAT_3;
-    byte[] header =
-        Seal.seal(
-            prefix.length,
-            topic.under(policy).stored(label),
-            covered(prefix, topic, key, value, headers));
-    System.arraycopy(prefix, 0, header, 0, prefix.length);
-    headers.add(NAME, header);
+    Stamp stamp = Stamp.of(topic, topic.under(policy).stored(label), policy.meaning(label));
+    headers.add(NAME, stamp.header(key, value, others(FetchedHeaders.all(headers))));
   }
 
-  private static byte[][] covered(
-      byte[] prefix,
-      Topic topic,
-      byte @Nullable [] key,
-      byte @Nullable [] value,
-      Iterable<Header> headers) {
-    byte[][] parts = {prefix, topic.nameBytes, key, value};
-    for (Header header : headers) {
+  private static List<Header> others(List<Header> all) {
+    if (all.isEmpty()) {
+      return all;
+    }
+    List<Header> others = new ArrayList<>(all.size());
+    for (Header header : all) {
       if (!FetchedHeaders.isLabel(header)) {
-        return withOthers(parts, headers);
+        others.add(header);
       }
     }
-    return parts;
-  }
-
-  private static byte[][] withOthers(byte[][] first, Iterable<Header> headers) {
-    List<byte @Nullable []> parts = new ArrayList<>(Arrays.asList(first));
-    for (Header header : headers) {
-      if (!FetchedHeaders.isLabel(header)) {
-        parts.add(header.key().getBytes(UTF_8));
-        parts.add(header.value());
-      }
-    }
-    return parts.toArray(new byte[parts.size()][]);
+    return others;
   }
 
   public static boolean isOn(ConsumerRecord<byte[], byte[]> record) {
@@ -99,27 +74,25 @@ public final class LabelHeader {
    */
   public static @Nullable Label take(
       ConsumerRecord<byte[], byte[]> record, Topic topic, Gate gate, Policy policy) {
-    byte[] sealed = null;
+    List<Header> all = FetchedHeaders.all(record.headers());
+    int at = 0;
     int copies = 0;
-    for (Header header : record.headers()) {
-      if (FetchedHeaders.isLabel(header)) {
-        sealed = FetchedHeaders.value(header);
+    for (int i = 0; i < all.size(); i++) {
+      if (FetchedHeaders.isLabel(all.get(i))) {
+        at = i;
         copies++;
       }
     }
-    if (sealed == null || copies > 1) {
+    ByteBuffer sealed = copies == 1 ? FetchedHeaders.value(all.get(at)) : null;
+    if (sealed == null) {
       return null;
     }
     try {
       Label label =
-          sealed.length > MEANING_BYTES && (sealed[0] < 0 || sealed[0] == FORMAT_3)
-              ? open(sealed, record, topic, gate, policy)
-              : Seal.open(sealed, topic.nameBytes, record.key(), record.value());
-      for (Iterator<Header> all = record.headers().iterator(); all.hasNext(); ) {
-        if (FetchedHeaders.isLabel(all.next())) {
-          all.remove();
-        }
-      }
+          sealed.hasRemaining() && sealed.get(sealed.position()) == Stamp.FORMAT
+              ? open(sealed, record, all.size() == 1 ? List.of() : others(all), topic, gate, policy)
+              : openEarlier(Utils.toArray(sealed), record, topic, gate, policy);
+      all.remove(at);
       return label;
     } catch (LabelFormatException damaged) {
       return null;
@@ -127,18 +100,38 @@ public final class LabelHeader {
   }
 
   private static Label open(
+      ByteBuffer header,
+      ConsumerRecord<byte[], byte[]> record,
+      List<Header> others,
+      Topic topic,
+      Gate gate,
+      Policy policy) {
+    int end = header.arrayOffset() + header.limit();
+    Stamp stamp = Stamp.in(topic, header.array(), end - header.remaining(), end);
+    if (!stamp.seals(header.array(), end, record.key(), record.value(), others)) {
+      throw new LabelFormatException("the label's checksum does not match the record");
+    }
+    return requireMeaning(stamp.label, stamp.meaning, gate, policy);
+  }
+
+  private static Label openEarlier(
       byte[] header, ConsumerRecord<byte[], byte[]> record, Topic topic, Gate gate, Policy policy) {
-    boolean third = header[0] == FORMAT_3;
-    int start = MEANING_BYTES + (third ? 1 : 0);
-    Iterable<Header> others = third ? record.headers() : List.of();
-    byte[] prefix = Arrays.copyOf(header, start);
-    Seal.verify(start, header, covered(prefix, topic, record.key(), record.value(), others));
-    Label label = Label.decode(header, start, header.length - Seal.CHECKSUM_BYTES - start);
+    if (header.length <= MEANING_BYTES || header[0] >= 0) {
+      return Seal.open(header, topic.nameBytes, record.key(), record.value());
+    }
+    byte[] prefix = Arrays.copyOf(header, MEANING_BYTES);
+    Seal.verify(MEANING_BYTES, header, prefix, topic.nameBytes, record.key(), record.value());
+    Label label =
+        Label.decode(header, MEANING_BYTES, header.length - Seal.CHECKSUM_BYTES - MEANING_BYTES);
+    int marked = Ints.fromBytes((byte) 0, header[0], header[1], header[2]);
+    return requireMeaning(label, marked & ~FORMAT_2, gate, policy);
+  }
+
+  private static Label requireMeaning(Label label, int meaning, Gate gate, Policy policy) {
     if (!policy.knows(label)) {
       throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();
     }
-    int marked = Ints.fromBytes((byte) 0, header[start - 3], header[start - 2], header[start - 1]);
-    if (!policy.keepsMeaning(label, marked & ~FORMAT_2)) {
+    if (!policy.keepsMeaning(label, meaning)) {
       throw new LabelFormatException("the label's ids have been given to other names");
     }
     return label;
