@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.commands;
 
 import com.google.common.base.Preconditions;
 import dev.pmesh.cli.Subcommand;
+import dev.pmesh.local.kafka.commit.Pace;
 import dev.pmesh.tidewell.plan.RunOptions;
 import dev.pmesh.tidewell.plan.Side;
 import dev.pmesh.tidewell.plan.Site;
@@ -60,11 +61,23 @@ public final class TurnsCommand implements Subcommand {
           "Add a third side, with baggage, accumulo-access and Kafka in place of the mesh.")
   private boolean peer;
 
+  @Option(
+      names = "--broker-pace",
+      paramLabel = "MS",
+      description =
+          "Have all sides' brokers copy once in so many ms, such as 10, so that a slower side does not batch more.")
+  private int paceMillis;
+
   @Mixin private SiteOptions where;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Preconditions.checkArgument((from > 0) == (to > 0), "give both --from and --to, or neither");
+    Preconditions.checkArgument(
+        paceMillis >= 0 && paceMillis <= 100, "--broker-pace must be in 1..100");
+    if (paceMillis > 0) {
+      System.setProperty(Pace.FIXED, Integer.toString(paceMillis));
+    }
     Site site = where.site(output);
     RunOptions options = workload.options(false);
     double seconds = options.shaping().seconds();

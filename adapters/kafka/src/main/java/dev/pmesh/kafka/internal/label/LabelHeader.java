@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.internal.label;
 
-
 import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;

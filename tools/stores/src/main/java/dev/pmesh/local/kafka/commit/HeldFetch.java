@@ -5,18 +5,15 @@ import org.apache.kafka.common.requests.FetchRequest;
 
 /** Changes for one fetch what Kafka's settings can only say for all. */
 final class HeldFetch {
-  /** So much is worth a round by itself, as in a bulk load or for a follower that catches up. */
-  private static final int ENOUGH_BYTES = 48 << 10;
-
   private static final Field MAX_WAIT = field("maxWait");
   private static final Field MIN_BYTES = field("minBytes");
 
   private HeldFetch() {}
 
-  static void hold(FetchRequest.Builder fetch, int millis) {
+  static void hold(FetchRequest.Builder fetch, int millis, int enoughBytes) {
     try {
       MAX_WAIT.setInt(fetch, millis);
-      MIN_BYTES.setInt(fetch, ENOUGH_BYTES);
+      MIN_BYTES.setInt(fetch, enoughBytes);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot change Kafka's fetch", e);
     }

@@ -9,17 +9,22 @@ import org.jspecify.annotations.Nullable;
  * carries. The beats are the wall clock's, so that all of a broker's fetches come back together and
  * share a sync. A wrong clock only costs that sharing.
  */
-final class Pace {
+public final class Pace {
   /**
    * Milliseconds. It sets the beat and keeps it at any load, so that two clusters batch alike
    * though one's clients are slower. That costs a quiet broker time, so it is only for such
    * measurements. See journal/emits.md.
    */
-  static final String FIXED = "pmesh.brokerPace";
+  public static final String FIXED = "pmesh.brokerPace";
 
   private static final int BEAT_MILLIS = 4;
   private static final int WINDOW_MILLIS = 100;
   private static final int BUSY_APPENDS_A_WINDOW = 100;
+
+  /** So much is worth a round by itself, as in a bulk load or for a follower that catches up. */
+  private static final int ENOUGH_BYTES = 48 << 10;
+
+  private static final int ENOUGH_BYTES_IF_FIXED = 256 << 10;
 
   private final int beatMillis;
   private final boolean fixed;
@@ -53,6 +58,11 @@ final class Pace {
     return fixed || busy == now || busy == now - 1
         ? beatMillis - Math.floorMod(nowMillis, beatMillis)
         : 0;
+  }
+
+  /** So many bytes end the wait for a beat. */
+  int enoughBytes() {
+    return fixed ? ENOUGH_BYTES_IF_FIXED : ENOUGH_BYTES;
   }
 
   /** How long entries that nobody waits for may stay unsynced. The next beat nearly always asks. */

@@ -31,7 +31,7 @@ public final class Rounds {
     syncedNanos = System.nanoTime();
     int millis = journal.pace.millisToNextBeat(System.currentTimeMillis());
     if (hadRecords && millis > 0) {
-      HeldFetch.hold(fetch, millis);
+      HeldFetch.hold(fetch, millis, journal.pace.enoughBytes());
     }
   }
 
