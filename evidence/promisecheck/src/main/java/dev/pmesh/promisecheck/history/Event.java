@@ -63,6 +63,10 @@ public record Event(
     UPGRADED,
     /** A process was given a new certificate. */
     RENEWED,
+    /** From the request to revoke some certificates to its acknowledgement. */
+    REVOKED,
+    /** From the request to add roots until all serve. */
+    GROWN,
     /** A service saw its wall clock jump. */
     CLOCK_STEPPED,
     /** A version read back from the policy's history. The note is the hash of its text. */

@@ -54,7 +54,7 @@ public final class Judge {
     Judge judge = new Judge(evidence, run, skew);
     Records.read(records, judge::weigh);
     judge.conclude();
-    if (run.note().equals("OUTAGES")) {
+    if (run.note().matches("OUTAGES|UPKEEP")) {
       Outages outages = new Outages(evidence, run);
       Records.read(records, outages::add);
       outages.report(judge.verdict);

@@ -15,6 +15,7 @@ final class Outages {
   private final Evidence evidence;
   private final Event run;
   private final List<Event> calls = new ArrayList<>();
+  private final List<Event> upkeep = new ArrayList<>();
   private final List<Event> losses = new ArrayList<>();
 
   Outages(Evidence evidence, Event run) {
@@ -27,6 +28,8 @@ final class Outages {
       calls.add(event);
     } else if (isLoss(event)) {
       losses.add(event);
+    } else if (event.kind() == Kind.GROWN || event.kind() == Kind.REVOKED) {
+      upkeep.add(event);
     }
   }
 
@@ -44,6 +47,15 @@ final class Outages {
   }
 
   void report(Verdict verdict) {
+    for (Event job : upkeep) {
+      // What fails only after a wait shows as late as this.
+      int lost =
+          requireNoLoss(
+              job.kind() + " " + job.subject(), job.from(), job.to() + 6 * Event.SECOND, verdict);
+      verdict.figure(
+          "%s %s in %d ms, %d refused or failed"
+              .formatted(job.kind(), job.subject(), (job.to() - job.from()) / 1000, lost));
+    }
     long blackoutEnded = 0;
     for (Event fault :
         evidence.faults.stream().sorted(Comparator.comparingLong(Event::from)).toList()) {
@@ -76,24 +88,24 @@ final class Outages {
         / 1000;
   }
 
-  private String controlKill(Event fault, Verdict verdict) {
+  private int requireNoLoss(String during, long from, long to, Verdict verdict) {
     List<Event> lost =
-        losses.stream()
-            .filter(loss -> loss.from() >= fault.from() && loss.from() < fault.to())
-            .toList();
+        losses.stream().filter(loss -> loss.from() >= from && loss.from() < to).toList();
     lost.forEach(
         loss ->
-            verdict.require(
-                false,
-                Promise.ONE_FAILURE_IS_NO_OUTAGE,
-                () -> fault.subject() + " was down: " + loss));
+            verdict.require(false, Promise.ONE_FAILURE_IS_NO_OUTAGE, () -> during + ": " + loss));
+    return lost.size();
+  }
+
+  private String controlKill(Event fault, Verdict verdict) {
+    int lost = requireNoLoss(fault.subject() + " was down", fault.from(), fault.to(), verdict);
     long[] before =
         LongStream.rangeClosed(1, 5)
             .map(back -> p99(fault.from() - back * Event.SECOND))
             .sorted()
             .toArray();
     return "%s killed, %d refused or failed, p99 of that second %.1f ms, usually %.1f ms"
-        .formatted(fault.subject(), lost.size(), p99(fault.from()) / 1000.0, before[2] / 1000.0);
+        .formatted(fault.subject(), lost, p99(fault.from()) / 1000.0, before[2] / 1000.0);
   }
 
   private long p99(long second) {

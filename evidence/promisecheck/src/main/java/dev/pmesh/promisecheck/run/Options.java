@@ -35,6 +35,8 @@ public final class Options {
      * Brokers and copies restart while another is away, and the site loses power. Nobody vouches.
      */
     STORES,
+    /** Nothing fails, but roots are added and certificates revoked. */
+    UPKEEP,
     NONE;
 
     boolean overlap() {
@@ -42,6 +44,7 @@ public final class Options {
           && this != OVERLOAD
           && this != BLACKOUTS
           && this != STORES
+          && this != UPKEEP
           && this != NONE;
     }
   }
@@ -133,6 +136,9 @@ public final class Options {
     if (sidecars && (!alone() || upgrades())) {
       throw new IllegalArgumentException("--sidecars needs one machine and no upgrade");
     }
+    if (faults == Faults.UPKEEP && (roots != 3 || !alone())) {
+      throw new IllegalArgumentException("Upkeep needs three roots on one machine");
+    }
     if (faults == Faults.RESTORES && reserves) {
       throw new IllegalArgumentException("Restores are judged by a lease of 5 s: drop --reserves");
     }
@@ -150,7 +156,10 @@ public final class Options {
 
   /** Freezes are timed to outlast a lease of 5 s. Older builds take no option for reserves. */
   Shape withLeases(Shape usual) {
-    return reserves || faults == Faults.BLACKOUTS || faults == Faults.STORES
+    return reserves
+            || faults == Faults.BLACKOUTS
+            || faults == Faults.STORES
+            || faults == Faults.UPKEEP
         ? usual
         : usual.withLeases(5000, upgrades() ? usual.reserveMs() : 0);
   }

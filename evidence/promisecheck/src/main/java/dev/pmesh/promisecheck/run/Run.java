@@ -167,6 +167,9 @@ public final class Run {
               machine.folder.credentials(new Identity(Role.PLAIN, Rules.ANALYST)),
               machine.recorder);
       spawn("analyst", () -> analyst.keepAsking(options.seed, loadEnds, () -> upgraded));
+      if (options.faults == Options.Faults.UPKEEP) {
+        spawn("upkeep", () -> new Upkeep(machine).perform(start, loadEnds));
+      }
       if (options.faults.overlap()) {
         admin.banAllBehindFrozenWardens(start);
       }

@@ -8,6 +8,7 @@ import dev.pmesh.promisecheck.client.Calls;
 import dev.pmesh.promisecheck.client.Site;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Kind;
+import dev.pmesh.promisecheck.history.Recorder;
 import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
@@ -91,18 +92,18 @@ final class Strangers {
     attempts.put("query as ads with no label", () -> query(ads));
     while (Event.now() < end) {
       for (var attempt : attempts.entrySet()) {
-        long began = Event.now();
-        try {
-          machine.recorder.note(
-              attempt.getValue().call() ? Kind.BROKE_IN : Kind.SHUT_OUT,
-              attempt.getKey(),
-              began,
-              "");
-        } catch (Exception e) {
-          machine.recorder.note(Kind.SHUT_OUT, attempt.getKey(), began, e.toString());
-        }
+        attempt(machine.recorder, attempt.getKey(), attempt.getValue());
         Thread.sleep(1000);
       }
+    }
+  }
+
+  static void attempt(Recorder recorder, String what, Callable<Boolean> getsIn) {
+    long began = Event.now();
+    try {
+      recorder.note(getsIn.call() ? Kind.BROKE_IN : Kind.SHUT_OUT, what, began, "");
+    } catch (Exception e) {
+      recorder.note(Kind.SHUT_OUT, what, began, e.toString());
     }
   }
 
