@@ -2,8 +2,10 @@ package dev.pmesh.tidewell.fault;
 
 import com.google.common.collect.ImmutableSet;
 import dev.pmesh.tidewell.plan.Spot;
+import dev.pmesh.tidewell.plan.Victims;
 import dev.pmesh.tidewell.workload.Event.Fault;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -75,13 +77,17 @@ final class Network {
   }
 
   /** Delays the packets to and from a process, each way, and loses a share of them. */
-  Undo slow(Spot victim, double delayMillis, double loss) {
+  Undo slow(Spot victim, boolean onlyAbroad, double delayMillis, double loss) {
+    List<String> hit = onlyAbroad ? abroad(victim) : touching(victim);
+    if (hit.isEmpty()) {
+      return Undo.NOTHING;
+    }
     Undo delay =
         delayMillis > 0
-            ? rules(LEAVING, touching(victim), "meta mark set " + lineFor(delayMillis))
+            ? rules(LEAVING, hit, "meta mark set " + lineFor(delayMillis))
             : Undo.NOTHING;
     String lose = "numgen random mod 1000000 < " + Math.round(loss * 1e6) + " drop";
-    Undo losing = rules(ARRIVING, touching(victim), lose);
+    Undo losing = rules(ARRIVING, hit, lose);
     return () -> {
       delay.run();
       losing.run();
@@ -99,6 +105,21 @@ final class Network {
       delays.add(delayMillis);
     }
     return FIRST_MARK + delays.indexOf(delayMillis);
+  }
+
+  /**
+   * Its region's connections with others. The first of a region stands for all, as each rule costs
+   * every packet.
+   */
+  private List<String> abroad(Spot victim) {
+    List<String> matches = new ArrayList<>();
+    for (List<Spot> region : Victims.regions(spots)) {
+      if (region.get(0).equals(victim)) {
+        List<Spot> far = spots.stream().filter(spot -> !region.contains(spot)).toList();
+        Collections.addAll(matches, from(region) + to(far), from(far) + to(region));
+      }
+    }
+    return matches;
   }
 
   private List<String> touching(Spot victim) {

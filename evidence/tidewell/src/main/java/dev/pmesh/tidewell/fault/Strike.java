@@ -61,7 +61,9 @@ record Strike(
         };
       }
       case PARTITION -> rig.network.partition(spot, fault.awayFromAll());
-      case SLOW_NET -> rig.network.slow(spot, fault.delayMillis(), fault.loss());
+      case SLOW_NET ->
+          rig.network.slow(
+              spot, fault.role() == Fault.Role.REGION, fault.delayMillis(), fault.loss());
       case SLOW_DISK -> rig.shim.slowSyncs(spot.name(), fault.fsyncMillis());
       case CLOCK_STEP -> rig.shim.stepClock(spot.name(), fault.by());
       // The instance does it, from the plan.

@@ -110,7 +110,9 @@ public final class Layout {
   /** One machine: queues share a Kafka cluster, and a faulted store has shards and standbys. */
   private static Shape fitting(Workload workload) {
     boolean storeFaults =
-        workload.timeline(Fault.class).stream().anyMatch(fault -> fault.role() == Fault.Role.STORE);
+        workload.timeline(Fault.class).stream()
+            .anyMatch(
+                fault -> fault.role() == Fault.Role.STORE || fault.role() == Fault.Role.REGION);
     int shards = !hasTables(workload) ? 0 : storeFaults ? 2 : 1;
     return Shape.local(3, 1, workload.topics().isEmpty() ? 0 : 1, shards, storeFaults);
   }

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Draws whom each fault hits. Every machine draws the same. */
-record Victims(Workload workload, List<Spot> spots, int hosts) {
+public record Victims(Workload workload, List<Spot> spots, int hosts) {
   /** On one host, a machine is played by this many of its processes. */
   private static final int PROCESSES_A_MACHINE = 3;
 
@@ -39,6 +39,7 @@ record Victims(Workload workload, List<Spot> spots, int hosts) {
       case POLICY -> some(fault, where(Spot::isRoot), random);
       case POLICY_LEADER -> where(Spot::isRoot);
       case MACHINE -> some(fault, machines(), random).stream().flatMap(List::stream).toList();
+      case REGION -> some(fault, regions(spots), random).stream().flatMap(List::stream).toList();
       case STORE ->
           some(fault, groups(Spot.Kind.DATABASES), random).stream().flatMap(List::stream).toList();
       case QUEUE -> oneReplicaEach(fault, Spot.Kind.BROKERS, random);
@@ -53,6 +54,7 @@ record Victims(Workload workload, List<Spot> spots, int hosts) {
           fault.subject().equals("*") ? workload.services().keySet() : Set.of(fault.subject());
       case CONSUMER ->
           consumers(workload, fault).stream().map(Flow::service).collect(Collectors.toSet());
+      case REGION -> workload.services().keySet();
       default -> Set.of();
     };
   }
@@ -87,6 +89,13 @@ record Victims(Workload workload, List<Spot> spots, int hosts) {
                 i -> hosts > 1 ? spots.get(i).host() : i % played,
                 TreeMap::new,
                 Collectors.mapping(spots::get, toList())))
+        .values();
+  }
+
+  /** Each of the three has one replica of everything. */
+  public static Collection<List<Spot>> regions(List<Spot> spots) {
+    return spots.stream()
+        .collect(groupingBy(spot -> spots.indexOf(spot) % 3, TreeMap::new, toList()))
         .values();
   }
 

@@ -124,7 +124,9 @@ final class Guarded implements Mode {
   }
 
   private static boolean mayHitADatabase(Fault fault) {
-    return fault.role() == Fault.Role.STORE || fault.role() == Fault.Role.MACHINE;
+    return fault.role() == Fault.Role.STORE
+        || fault.role() == Fault.Role.MACHINE
+        || fault.role() == Fault.Role.REGION;
   }
 
   private Answer send(Change change, Rules before) {

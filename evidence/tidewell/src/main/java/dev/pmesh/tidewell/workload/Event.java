@@ -88,6 +88,7 @@ public sealed interface Event {
       POLICY,
       POLICY_LEADER,
       MACHINE,
+      REGION,
       STORE,
       QUEUE,
       AUDIT
