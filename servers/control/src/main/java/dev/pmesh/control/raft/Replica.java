@@ -212,8 +212,9 @@ public final class Replica implements AutoCloseable {
   /** As the leader: commits a command. After a failure it may still be committed. */
   public Outcome submit(Command command) throws IOException {
     RaftClientReply reply = await(append(command));
-    if (Ledger.mayChange(command)) {
+    if (Ledger.mayChange(command) && !command.hasTick() && !command.hasRegistry()) {
       // Followers hear of a commit with the next entry, or else only with the next heartbeat.
+      // That is soon enough for these two: a reader of the registry makes an entry of its own.
       var unused = append(Ledger.command().build());
     }
     return Outcome.newBuilder()

@@ -221,7 +221,7 @@ public final class WardenNode implements Closeable {
     boolean told = before == 0;
     while (running) {
       try {
-        long version = thread.ask(warden::version);
+        long version = warden.version();
         if (version > highest.version()) {
           Wills.lookNow();
         }

@@ -46,6 +46,7 @@ public abstract class Grantor {
   private final PolicyShelf shelf = new PolicyShelf();
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> shortChanged = new LinkedHashSet<>();
+  private volatile long version;
   private volatile long witnessed;
   private volatile long witnessedRevision;
   private volatile Directory directory = Directory.getDefaultInstance();
@@ -103,9 +104,9 @@ public abstract class Grantor {
     progress();
   }
 
-  /** The newest version installed. */
+  /** The newest version installed. May be read from any thread. */
   public final long version() {
-    return shelf.version();
+    return version;
   }
 
   /**
@@ -167,6 +168,7 @@ public abstract class Grantor {
     long previous = version();
     if (policy.edition() > previous) {
       shelf.add(policy);
+      version = shelf.version();
       // Holders fetch a first policy, each from just one of its grantors.
       if (previous > 0) {
         broadcast(update(notice(), shelf.from(previous)).build());
