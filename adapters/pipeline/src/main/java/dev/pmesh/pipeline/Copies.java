@@ -3,7 +3,6 @@ package dev.pmesh.pipeline;
 import dev.pmesh.jdbc.internal.store.ReadLease;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.ServerClock;
-import io.vertx.sqlclient.RowSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,14 +89,12 @@ final class Copies {
 
   private Request timed(Request read) {
     long asked = System.nanoTime();
-    Consumer<RowSet<io.vertx.sqlclient.Row>> note =
+    return read.answeredBy(
         rows -> {
           long now = System.nanoTime();
           steering.primaryTook(now - asked, now);
           read.onAnswer().accept(rows);
-        };
-    return new Request(
-        read.text(), read.values(), false, null, read.deadline(), note, read.onFailure());
+        });
   }
 
   /** While reads go elsewhere, this is also what shows that the primary is fast again. */

@@ -80,6 +80,10 @@ record Request(
     return commitsBy != null && other.commitsBy != null && text.equals(other.text);
   }
 
+  Request answeredBy(Consumer<RowSet<io.vertx.sqlclient.Row>> other) {
+    return new Request(text, values, writes, commitsBy, deadline, other, onFailure);
+  }
+
   Request alone() {
     return new Request(text, values, writes, null, deadline, onAnswer, onFailure);
   }

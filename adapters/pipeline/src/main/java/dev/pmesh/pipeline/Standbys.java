@@ -5,8 +5,10 @@ import dev.pmesh.jdbc.internal.store.Schema;
 import io.vertx.sqlclient.RowSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -32,6 +34,7 @@ final class Standbys implements Pipe.Owner {
   private final Steering steering;
   private final List<Pipe> pipes = List.of(new Pipe(this), new Pipe(this));
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+  private final List<Covered> ahead = new ArrayList<>();
   private State state = State.OPENING;
 
   /** How many of the two have yet to answer the present question. */
@@ -40,10 +43,13 @@ final class Standbys implements Pipe.Owner {
   private long needed;
   private long lastUsed = System.nanoTime();
 
-  /** The one that has replayed more in this round, or else answered first, and how much. */
-  private Pipe ahead = pipes.get(0);
+  /** The first to answer in this round, unless it lags, and how much it has replayed. */
+  private Pipe chosen = pipes.get(0);
 
   private long replayed;
+
+  /** A read, and the position that a standby must have replayed for it. */
+  private record Covered(Request read, long position) {}
 
   private enum State {
     OPENING,
@@ -124,7 +130,9 @@ final class Standbys implements Pipe.Owner {
           }
           needed = Math.max(needed, position(found, 0));
           awaitReplay(
-              pipe, () -> ask(pipe, Replay.HAS_TOKEN, row -> verified(), found.getString(1)));
+              pipe,
+              needed,
+              () -> ask(pipe, Replay.HAS_TOKEN, row -> verified(), found.getString(1)));
         };
     primary.sendAhead(
         Request.own(
@@ -144,50 +152,85 @@ final class Standbys implements Pipe.Owner {
 
   /** One round serves the reads that were waiting when it began. */
   private void beginRound() {
+    if (state == State.ENDED) {
+      return;
+    }
     state = State.ASKING;
     silent = pipes.size();
     replayed = -1;
     int covered = waiting.size();
+    long before = needed;
     for (Pipe pipe : pipes) {
       ask(
           pipe,
           PROGRESS,
           row -> {
             needed = Math.max(needed, position(row, 1));
-            if (position(row, 0) > replayed) {
+            if (replayed < before && position(row, 0) > replayed) {
               replayed = position(row, 0);
-              ahead = pipe;
+              chosen = pipe;
             }
-            if (--silent == 0 && replayed >= needed) {
-              release(covered);
-            } else if (silent == 0) {
-              awaitReplay(ahead, () -> release(covered));
+            if (--silent == 0) {
+              endRound(covered, replayed >= before);
             }
           });
     }
   }
 
-  private void release(int count) {
-    for (int i = 0; i < count && state == State.ASKING; i++) {
-      ahead.send(waiting.remove());
+  private void endRound(int covered, boolean keepsUp) {
+    for (int i = 0; i < covered; i++) {
+      ahead.add(new Covered(waiting.remove(), needed));
     }
-    if (state == State.ASKING) {
+    take(one -> one.position <= replayed).forEach(one -> chosen.send(one.read));
+    if (keepsUp && !ahead.isEmpty()) {
+      sendOnTrial(take(any -> true));
+    }
+    if (state != State.ASKING) {
+      return;
+    } else if (!waiting.isEmpty()) {
+      beginRound();
+    } else if (!ahead.isEmpty()) {
+      Loop.runAfter(1, this::beginRound);
+    } else {
       state = State.IDLE;
-      if (!waiting.isEmpty()) {
-        beginRound();
-      }
     }
   }
 
-  private void awaitReplay(Pipe pipe, Runnable then) {
+  private List<Covered> take(Predicate<Covered> wanted) {
+    List<Covered> taken = new ArrayList<>();
+    ahead.removeIf(one -> wanted.test(one) && taken.add(one));
+    return taken;
+  }
+
+  /** The standby will most likely have caught up when they arrive. A question before them tells. */
+  private void sendOnTrial(List<Covered> reads) {
+    long[] reached = {-1};
+    ask(chosen, PROGRESS, row -> reached[0] = position(row, 0));
+    for (Covered one : reads) {
+      chosen.send(
+          one.read.answeredBy(
+              rows -> {
+                if (reached[0] >= one.position) {
+                  one.read.onAnswer().accept(rows);
+                } else {
+                  ahead.add(one);
+                  if (state == State.IDLE) {
+                    beginRound();
+                  }
+                }
+              }));
+    }
+  }
+
+  private void awaitReplay(Pipe pipe, long wanted, Runnable then) {
     ask(
         pipe,
         PROGRESS,
         row -> {
-          if (position(row, 0) >= needed) {
+          if (position(row, 0) >= wanted) {
             then.run();
           } else {
-            Loop.runAfter(1, () -> awaitReplay(pipe, then));
+            Loop.runAfter(1, () -> awaitReplay(pipe, wanted, then));
           }
         });
   }
@@ -213,7 +256,8 @@ final class Standbys implements Pipe.Owner {
     long now = System.nanoTime();
     pipes.forEach(pipe -> pipe.tick(now, IDLE.multipliedBy(2)));
     if (areReady()
-        ? !waiting.isEmpty() && waiting.element().isLate(now)
+        ? (!waiting.isEmpty() && waiting.element().isLate(now))
+            || ahead.stream().anyMatch(one -> one.read.isLate(now))
         : now - lastUsed > SETTING_UP.toNanos()) {
       fail();
     } else if (now - lastUsed > IDLE.toNanos()) {
@@ -238,6 +282,7 @@ final class Standbys implements Pipe.Owner {
   void close() {
     state = State.ENDED;
     pipes.forEach(pipe -> pipe.end(null));
+    take(any -> true).forEach(one -> waiting.add(one.read));
     for (Request read; (read = waiting.poll()) != null; ) {
       read.giveUp(Failures.late());
     }
