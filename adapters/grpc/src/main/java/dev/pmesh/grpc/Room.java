@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of {@link Admission}, with times in nanoseconds. A kind of call is crowded once all its
- * answers are slow. The crowded kinds share as many places as they finish calls in a quarter of a
+ * answers are slow. The crowded kinds share as many places as they finish calls in a part of a
  * deadline, so that is how long a call takes.
+ *
+ * <p>Slow answers with no surge of calls mostly mean that a store has hiccups, which refusals do
+ * not cure. So it is then slow to act.
  */
 final class Room {
   private static final int LEAST_PLACES = 32;
@@ -19,9 +22,33 @@ final class Room {
   /** With no sign of overload for so long, a kind is crowded no more. */
   private static final long CALM = MILLISECONDS.toNanos(1000);
 
+  private static final double LONG_MEMORY = MILLISECONDS.toNanos(10_000);
+
+  private enum Mood {
+    STRICT(0.25, 250),
+    PATIENT(0.4, 3000);
+
+    /** The part of its deadline that a call should take. */
+    final double aim;
+
+    /** For how long none may be so quick. */
+    final long grace;
+
+    Mood(double aim, long graceMillis) {
+      this.aim = aim;
+      this.grace = MILLISECONDS.toNanos(graceMillis);
+    }
+  }
+
   private final List<Kind> kinds = new ArrayList<>();
   private final int mostOpen;
   private long lastTick;
+  private Mood mood = Mood.PATIENT;
+  private double recentRate;
+  private double usualRate;
+
+  /** The share of the last calls of crowded kinds that were refused. */
+  private double refused;
 
   /** The share of the last answers of crowded kinds that were not very quick. */
   private double strain;
@@ -51,14 +78,18 @@ final class Room {
   /** Null if there is no room for a call that may take so long. */
   synchronized @Nullable Place tryEnter(Kind kind, long allowed, long now) {
     forget(now);
+    recentRate += 1 / MEMORY;
+    usualRate += 1 / LONG_MEMORY;
     if (kind.open >= mostOpen) {
       kind.crowded = true;
       kind.lastTrouble = now;
       return null;
     }
-    if (kind.crowded && isFull()) {
+    boolean full = kind.crowded && isFull();
+    refused += kind.crowded ? ((full ? 1 : 0) - refused) / 256 : 0;
+    if (full) {
       // Overload slows all calls. If those that end are quick, the others hang on something else.
-      if (strain > 0.4 || now - kind.lastQuick > CALM) {
+      if ((strain > 0.4 && refused > 0.1) || now - kind.lastQuick > CALM) {
         kind.lastTrouble = now;
       }
       return null;
@@ -84,13 +115,13 @@ final class Room {
     Kind kind = place.kind;
     kind.open--;
     long took = now - place.since;
-    long aim = place.allowed / 4;
+    double aim = place.allowed * mood.aim;
     if (answered) {
       strain += kind.crowded ? ((took > aim / 2 ? 1 : 0) - strain) / 16 : 0;
       kind.places += aim / MEMORY;
       kind.lastQuick = took < aim ? now : kind.lastQuick;
     }
-    if (!kind.crowded && took > 2 * aim && now - kind.lastQuick > MEMORY) {
+    if (!kind.crowded && took > place.allowed / 2 && now - kind.lastQuick > mood.grace) {
       kind.crowded = true;
       kind.lastTrouble = now;
     }
@@ -99,10 +130,19 @@ final class Room {
   private void forget(long now) {
     if (now - lastTick >= TICK) {
       double kept = Math.exp((lastTick - now) / MEMORY);
+      recentRate *= kept;
+      usualRate *= Math.exp((lastTick - now) / LONG_MEMORY);
       lastTick = now;
+      boolean crowded = false;
       for (Kind kind : kinds) {
         kind.places *= kept;
         kind.crowded &= now - kind.lastTrouble < CALM;
+        crowded |= kind.crowded;
+      }
+      if (recentRate > 2 * usualRate) {
+        mood = Mood.STRICT;
+      } else if (!crowded) {
+        mood = Mood.PATIENT;
       }
     }
   }

@@ -28,6 +28,7 @@ class OverloadTest {
   private final Room.Kind[] kinds = {room.newKind(), room.newKind()};
   private final Throttle throttle = new Throttle();
   private final double[] hanging = new double[2];
+  private long storeMillis = 20;
   private long now;
   private long busyUntil;
 
@@ -65,7 +66,8 @@ class OverloadTest {
       ends.add(new End(now + 2 * MILLI, () -> throttle.noteRefusal("" + kind, now)));
       return;
     }
-    long took = random.nextDouble() < hanging[kind] ? SECOND : busyUntil - now + 20 * MILLI;
+    long took =
+        random.nextDouble() < hanging[kind] ? SECOND : busyUntil - now + storeMillis * MILLI;
     ends.add(new End(now + Math.min(took, SECOND), () -> room.leave(place, took < SECOND, now)));
     tally.completed[kind] += took < SECOND ? 1 : 0;
     tally.slowest = Math.max(tally.slowest, took);
@@ -90,6 +92,22 @@ class OverloadTest {
     offer(0.5, 5);
     busyUntil += 400 * MILLI;
     assertThat(offer(0.5, 5).refused).containsOnly(0);
+  }
+
+  @Test
+  void aSlowStoreCostsNoCallThatCanStillBeOnTime() {
+    offer(0.5, 20);
+    storeMillis = 800;
+    assertThat(offer(0.5, 2).refused).containsOnly(0);
+    storeMillis = 300;
+    assertThat(offer(0.5, 10).refused).containsOnly(0);
+  }
+
+  @Test
+  void anOverloadThatCreepsUpIsShedToo() {
+    offer(0.9, 20);
+    Tally more = offer(1.5, 30);
+    assertThat(more.completed[0] + more.completed[1]).isGreaterThan(30 * CAPACITY * 8 / 10);
   }
 
   @Test
