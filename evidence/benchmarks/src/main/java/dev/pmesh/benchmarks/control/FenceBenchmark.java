@@ -4,6 +4,7 @@ import static dev.pmesh.benchmarks.control.Figures.millis;
 import static dev.pmesh.benchmarks.control.Figures.print;
 import static dev.pmesh.benchmarks.control.Figures.spread;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.local.Child;
@@ -89,7 +90,8 @@ public final class FenceBenchmark implements Callable<Integer> {
   }
 
   private void steady(Fleet fleet, AdminClient admin) throws IOException, InterruptedException {
-    for (int i = 0; i < WARM_UP_CHANGES; i++) {
+    print("first tightening: %.0f ms, its commit %.0f", tighten(admin), Iterables.getLast(commits));
+    for (int i = 1; i < WARM_UP_CHANGES; i++) {
       tighten(admin);
     }
     long start = System.nanoTime();
