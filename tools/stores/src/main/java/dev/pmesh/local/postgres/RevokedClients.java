@@ -47,7 +47,7 @@ public record RevokedClients(PostgresNode node) {
     List<SignedList> signed =
         trusted.stream().flatMap(authority -> listOf(authority, all).stream()).toList();
     boolean whole = signed.size() == trusted.size();
-    boolean listed = whole || Files.exists(conf.resolve(SETTING));
+    boolean listed = whole || conf.resolve(SETTING).toFile().length() > 0;
     if (listed) {
       // All of them, as an authority may be about to be trusted.
       write(

@@ -9,6 +9,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,6 +91,11 @@ final class Settings {
     set("ssl_key_file", dir.resolve("key.pem").toString());
     set("hba_file", Files.writeString(dir.resolve("pg_hba.conf"), ACCESS).toString());
     set("ident_file", Files.writeString(dir.resolve("pg_ident.conf"), IDENTITIES).toString());
+    Files.write(
+        dir.resolve(RevokedClients.SETTING),
+        new byte[0],
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
     String revoked = "include_if_exists " + quote(RevokedClients.SETTING);
     return Files.write(
         dir.resolve("postgresql.conf"), Iterables.concat(lines(values), List.of(revoked)));
