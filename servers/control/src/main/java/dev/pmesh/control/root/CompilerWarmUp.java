@@ -6,6 +6,8 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.policy.PolicyException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -19,6 +21,9 @@ final class CompilerWarmUp {
 
   /** An older text serves nearly as well, as most lines stay. */
   private static final Duration BETWEEN = Duration.ofMinutes(1);
+
+  /** The other steps of a commit are also five times slower while their code is cold. */
+  private static final int FIRST_ROUNDS = 4;
 
   private final PolicyCompiler compiler;
   private Future<?> running = CompletableFuture.completedFuture(null);
@@ -39,16 +44,26 @@ final class CompilerWarmUp {
     }
     Policy current = ledger.view().policy();
     if (current.version() != version && now - dueNanos >= 0 && running.isDone()) {
+      int rounds = version == 0 ? FIRST_ROUNDS : 1;
       version = current.version();
       dueNanos = now + BETWEEN.toNanos();
-      running = CompletableFuture.runAsync(() -> compile(current, ledger.history()));
+      running = CompletableFuture.runAsync(() -> rehearse(current, ledger.history(), rounds));
     }
   }
 
-  private void compile(Policy current, History history) {
+  private void rehearse(Policy current, History history, int rounds) {
     try {
-      History.yaml(history.version(current.version()))
-          .ifPresent(text -> compiler.next(current, text));
+      Optional<String> text = History.yaml(history.version(current.version()));
+      for (int round = 0; round < rounds && text.isPresent(); round++) {
+        Proposal same = new Proposal(current, compiler.next(current, text.get()), text.get());
+        var unused =
+            List.of(
+                History.gzip(same.yaml()),
+                same.digest(),
+                same.required(),
+                same.growsSources(),
+                current.applyDelta(same.next().deltaFrom(current)).rules().observing());
+      }
     } catch (PolicyException expected) {
       // A text that was rolled back to may lack later sources, but has been parsed by now.
     }
