@@ -22,7 +22,8 @@ final class MemberSet {
   private static final int BLOCK_BITS = 10;
   private static final int WORDS = (1 << BLOCK_BITS) / Long.SIZE;
   private static final int DENSE = 1 + WORDS;
-  private static final int END = -1;
+  private static final int END = 0;
+  private static final int MAX_NUMBER_BYTES = 10;
   private static final long[] NO_KEYS = {0};
   private static final long[][] NO_LEAVES = filled(new long[FAN][], NO_KEYS);
 
@@ -157,23 +158,57 @@ final class MemberSet {
       for (int i = 0; i < FAN && branches[branch] != older.branches[branch]; i++) {
         long[] leaf = branches[branch][i];
         if (leaf != older.branches[branch][i]) {
-          byte[] bytes = new byte[leaf.length * Long.BYTES];
-          ByteBuffer.wrap(bytes).asLongBuffer().put(leaf);
-          out.writeInt(branch * FAN + i);
-          out.writeInt(leaf.length);
-          out.write(bytes);
+          ByteBuffer bytes = ByteBuffer.allocate((leaf.length + 2) * MAX_NUMBER_BYTES);
+          putNumber(bytes, 1 + branch * FAN + i);
+          write(leaf, bytes);
+          out.write(bytes.array(), 0, bytes.position());
         }
       }
     }
-    out.writeInt(END);
+    out.writeByte(END);
+  }
+
+  private static void write(long[] leaf, ByteBuffer out) {
+    int sparse = sparseStart(leaf);
+    putNumber(out, leaf.length);
+    putNumber(out, leaf[0]);
+    for (int at = 1; at < sparse; at++) {
+      out.putLong(leaf[at]);
+    }
+    for (int at = sparse; at < leaf.length; at++) {
+      putNumber(out, leaf[at] - (at == sparse ? 0 : leaf[at - 1]));
+    }
+  }
+
+  private static void putNumber(ByteBuffer out, long number) {
+    long rest = number;
+    for (; (rest >>> 7) != 0; rest >>>= 7) {
+      out.put((byte) (rest | 0x80));
+    }
+    out.put((byte) rest);
+  }
+
+  private static long getNumber(ByteBuffer in) {
+    long number = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = in.get();
+      number |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return number;
+      }
+    }
   }
 
   MemberSet readChanges(ByteBuffer in) {
     long[][][] next = branches.clone();
-    for (int place = in.getInt(); place != END; place = in.getInt()) {
-      long[] leaf = new long[Objects.checkIndex(in.getInt(), in.remaining())];
-      Arrays.setAll(leaf, i -> in.getLong());
-      put(next, place, leaf);
+    for (long number = getNumber(in); number != END; number = getNumber(in)) {
+      long[] leaf = new long[Objects.checkIndex((int) getNumber(in), in.remaining())];
+      leaf[0] = getNumber(in);
+      int sparse = sparseStart(leaf);
+      for (int at = 1; at < leaf.length; at++) {
+        leaf[at] = at < sparse ? in.getLong() : getNumber(in) + (at == sparse ? 0 : leaf[at - 1]);
+      }
+      put(next, (int) number - 1, leaf);
     }
     return new MemberSet(next);
   }

@@ -152,8 +152,7 @@ class ConsentTest {
     assertThat(HexFormat.of().formatHex(profile.about(seven).encode()))
         .isEqualTo("140100" + "010000000000000007" + "01788eb2ef" + "6b49d200");
     assertThat(Members.key("ada@example.com")).isEqualTo(0xb5fc85e55755f9e0L | Long.MIN_VALUE);
-    String withdrawn =
-        "01" + "00000001" + "000000042d616473" + "0000000000000002" + "0".repeat(31) + "7ffffffff";
+    String withdrawn = "01" + "00000001" + "000000042d616473" + "01020007" + "00";
     Choices stored = Choices.NONE.applyDelta(ByteBuffer.wrap(HexFormat.of().parseHex(withdrawn)));
     assertThat(stored.of(7, "ads")).contains(Choice.Action.WITHDRAW);
   }

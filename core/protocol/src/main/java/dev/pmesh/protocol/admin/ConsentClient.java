@@ -5,6 +5,7 @@ import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.internal.link.Failover;
+import dev.pmesh.protocol.internal.link.FenceTurns;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentsGrpc;
@@ -36,6 +37,7 @@ public final class ConsentClient {
   private final Failover roots;
   private final Duration patience;
   private final Duration forFences;
+  private final FenceTurns turns = new FenceTurns();
 
   /** For an enforcer's link. Others call {@link AdminClient#consent}. */
   public ConsentClient(Failover roots, Duration patience, Duration forFences) {
@@ -101,18 +103,22 @@ public final class ConsentClient {
 
   /** Returns once no enforcer can go by older choices, telling meanwhile whom it waits for. */
   public void fence(long edition, Consumer<FenceProgress> progress) {
-    Edition wanted = Edition.newBuilder().setNumber(edition).build();
     long end = System.nanoTime() + forFences.toNanos();
     do {
-      FenceProgress step = call(QUICK, root -> root.fence(wanted));
-      progress.accept(step);
-      if (step.getFenced()) {
+      if (turns.await(edition, oldest -> watch(oldest, progress))) {
         return;
       }
     } while (System.nanoTime() - end < 0);
     throw Status.DEADLINE_EXCEEDED
         .withDescription("the change is committed, but not yet fenced")
         .asRuntimeException();
+  }
+
+  private long watch(long edition, Consumer<FenceProgress> progress) {
+    Edition wanted = Edition.newBuilder().setNumber(edition).build();
+    FenceProgress step = call(QUICK, root -> root.fence(wanted));
+    progress.accept(step);
+    return step.getFenced() ? edition : 0;
   }
 
   /** A member's choices and their history, and if asked also where the member's data may be. */

@@ -1,0 +1,64 @@
+package dev.pmesh.protocol.internal.link;
+
+import com.google.common.collect.TreeMultiset;
+import io.grpc.Status;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Lets many threads wait for editions to be fenced. One of them at a time watches the oldest that
+ * any waits for, so a stalled fence costs no more calls than one thread's.
+ */
+public final class FenceTurns {
+  private static final long SPELL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final TreeMultiset<Long> awaited = TreeMultiset.create();
+  private long fenced;
+  private boolean watched;
+
+  /**
+   * Waits for about a second, and says whether the edition is fenced.
+   *
+   * @param watch follows an edition for a while, and gives the newest that it saw fenced, or zero
+   */
+  public boolean await(long edition, LongUnaryOperator watch) {
+    long end = System.nanoTime() + SPELL_NANOS;
+    for (long oldest = takeTurn(edition, end); oldest != 0; oldest = takeTurn(edition, end)) {
+      long reached = 0;
+      try {
+        reached = watch.applyAsLong(oldest);
+      } finally {
+        endTurn(reached);
+      }
+    }
+    synchronized (this) {
+      return fenced >= edition;
+    }
+  }
+
+  /** The edition that the caller is to watch, or zero if its wait is over. */
+  private synchronized long takeTurn(long edition, long end) {
+    awaited.add(edition);
+    try {
+      while (fenced < edition && end - System.nanoTime() > 0) {
+        if (!watched) {
+          watched = true;
+          return awaited.elementSet().tailSet(fenced, false).first();
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
+      }
+      return 0;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Status.CANCELLED.withDescription("interrupted").asRuntimeException();
+    } finally {
+      awaited.remove(edition);
+    }
+  }
+
+  private synchronized void endTurn(long reached) {
+    fenced = Math.max(fenced, reached);
+    watched = false;
+    notifyAll();
+  }
+}
