@@ -2,12 +2,13 @@ package dev.pmesh.kafka.internal.label;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Subjects;
+import java.util.List;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,8 @@ public record RecordSubject(Consent consent, String by) {
               ? of(Ints.fromByteArray(key))
               : Subjects.UNKNOWN;
       default -> {
-        Iterable<Header> found = headers.headers(Consent.header(by));
-        yield ofText(Iterables.size(found) == 1 ? Iterables.getOnlyElement(found).value() : null);
+        List<Header> found = ImmutableList.copyOf(headers.headers(Consent.header(by)));
+        yield ofText(found.size() == 1 ? found.get(0).value() : null);
       }
     };
   }
