@@ -3,6 +3,7 @@ package dev.pmesh.benchmarks;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Preconditions;
+import com.google.common.io.Closer;
 import com.google.protobuf.StringValue;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
@@ -16,8 +17,8 @@ import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.local.Ports;
 import dev.pmesh.testkit.WebServer;
 import io.grpc.CallOptions;
-import io.grpc.Channel;
 import io.grpc.HttpConnectProxiedSocketAddress;
+import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerServiceDefinition;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -72,6 +74,7 @@ public final class SidecarHops {
           .build();
 
   private final Enforcer enforcer = Enforcer.fromEnvironment();
+  private final Closer clients = Closer.create();
   private final String pmesh;
 
   private interface Through {
@@ -144,15 +147,15 @@ public final class SidecarHops {
   private void grpc() throws Exception {
     String guarded = "127.0.0.1:" + echo(MeshGrpc.server(enforcer, ANY_PORT));
     String front = "127.0.0.1:" + Ports.free();
-    Callable<?> direct = call(MeshGrpc.channel(enforcer, "java", List.of(guarded)));
+    Supplier<Callable<?>> direct = () -> call(MeshGrpc.channel(enforcer, "java", List.of(guarded)));
     compare(
         "gRPC in",
-        direct,
+        direct.get(),
         environment -> call(MeshGrpc.channel(enforcer, "program", List.of(front))),
         "--serve-grpc=" + front + "=" + echo(NettyServerBuilder.forAddress(ANY_PORT)));
     compare(
         "gRPC out",
-        direct,
+        direct.get(),
         environment -> {
           var tunnel =
               HttpConnectProxiedSocketAddress.newBuilder()
@@ -184,7 +187,8 @@ public final class SidecarHops {
         .getPort();
   }
 
-  private static Callable<?> call(Channel channel) {
+  private Callable<?> call(ManagedChannel channel) {
+    clients.register(channel::shutdownNow);
     return () ->
         ClientCalls.blockingUnaryCall(channel, ECHO, CallOptions.DEFAULT, StringValue.of(BODY))
             .getValue();
@@ -206,7 +210,8 @@ public final class SidecarHops {
         });
   }
 
-  private static Callable<?> send(Producer<String, String> producer) {
+  private Callable<?> send(Producer<String, String> producer) {
+    clients.register(producer);
     return () -> producer.send(new ProducerRecord<>("events", "key", BODY)).get().partition();
   }
 
@@ -248,7 +253,7 @@ public final class SidecarHops {
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().keySet().removeAll(Set.of("PMESH_CREDENTIALS", "PMESH_CONTROL"));
     Process sidecar = builder.start();
-    try {
+    try (clients) {
       Callable<?> behind =
           through.connect(
               new ObjectMapper().createParser(sidecar.getInputStream()).readValueAsTree());
