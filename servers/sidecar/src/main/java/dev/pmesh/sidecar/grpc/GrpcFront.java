@@ -1,6 +1,7 @@
 package dev.pmesh.sidecar.grpc;
 
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.grpc.EventLoop;
 import dev.pmesh.grpc.MeshGrpc;
 import dev.pmesh.grpc.ProgramGrpc;
 import dev.pmesh.sidecar.program.Door;
@@ -23,6 +24,9 @@ import java.net.InetSocketAddress;
 
 /** Where the mesh calls the program over gRPC. */
 public final class GrpcFront implements Closeable {
+  /** Both halves of a call are on one thread, as waking another costs more than the relay. */
+  private final EventLoop loop = new EventLoop();
+
   private final Program program;
   private final ManagedChannel toProgram;
   private final Server server;
@@ -33,7 +37,7 @@ public final class GrpcFront implements Closeable {
       throws IOException {
     this.program = program;
     this.toProgram =
-        ProgramGrpc.channel(Door.loopback(port))
+        loop.carry(ProgramGrpc.channel(Door.loopback(port)))
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
             .disableRetry()
             .addTransportFilter(
@@ -51,6 +55,7 @@ public final class GrpcFront implements Closeable {
             .build();
     this.server =
         MeshGrpc.server(enforcer, address)
+            .transport(loop::serve)
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
             .fallbackHandlerRegistry(
                 Relay.allMethods(method -> ServerMethodDefinition.create(method, this::pass)))
@@ -89,5 +94,6 @@ public final class GrpcFront implements Closeable {
   public void close() {
     server.shutdownNow();
     toProgram.shutdownNow();
+    loop.close();
   }
 }

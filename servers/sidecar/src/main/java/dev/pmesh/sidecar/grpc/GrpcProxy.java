@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
+import dev.pmesh.grpc.EventLoop;
 import dev.pmesh.grpc.MeshGrpc;
 import dev.pmesh.grpc.ProgramGrpc;
 import dev.pmesh.sidecar.program.Door;
@@ -37,6 +38,7 @@ public final class GrpcProxy implements Door.Service, Closeable {
 
   private final Owner sidecar = Owner.process(ProcessHandle.current());
   private final Set<SocketAddress> tunnels = ConcurrentHashMap.newKeySet();
+  private final EventLoop loop = new EventLoop();
   private final Program program;
   private final Map<String, ManagedChannel> services;
   private final Server server;
@@ -50,11 +52,11 @@ public final class GrpcProxy implements Door.Service, Closeable {
             Maps.transformEntries(
                 addresses,
                 (name, instances) ->
-                    MeshGrpc.channelBuilder(enforcer, name, instances)
+                    loop.carry(MeshGrpc.channelBuilder(enforcer, name, instances))
                         .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
                         .build()));
     this.server =
-        ProgramGrpc.server(Door.loopback(0))
+        loop.serve(ProgramGrpc.server(Door.loopback(0)))
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
             .fallbackHandlerRegistry(
                 Relay.allMethods(
@@ -106,5 +108,6 @@ public final class GrpcProxy implements Door.Service, Closeable {
   public void close() {
     server.shutdownNow();
     services.values().forEach(ManagedChannel::shutdownNow);
+    loop.close();
   }
 }
