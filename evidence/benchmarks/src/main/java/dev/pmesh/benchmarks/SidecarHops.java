@@ -15,6 +15,7 @@ import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.local.Ports;
+import dev.pmesh.sidecar.program.Door;
 import dev.pmesh.testkit.WebServer;
 import io.grpc.CallOptions;
 import io.grpc.HttpConnectProxiedSocketAddress;
@@ -64,7 +65,7 @@ public final class SidecarHops {
   private static final int WARM_UP = Integer.getInteger("samples", 5000);
   private static final int SAMPLES = WARM_UP;
   private static final String BODY = "x".repeat(200);
-  private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
+  private static final InetSocketAddress ANY_PORT = Door.loopback(0);
   private static final MethodDescriptor.Marshaller<StringValue> TEXT =
       ProtoUtils.marshaller(StringValue.getDefaultInstance());
   private static final MethodDescriptor<StringValue, StringValue> ECHO =
@@ -140,8 +141,7 @@ public final class SidecarHops {
   }
 
   private static InetSocketAddress proxy(JsonNode environment) {
-    return new InetSocketAddress(
-        "127.0.0.1", URI.create(environment.path("HTTP_PROXY").asText()).getPort());
+    return Door.loopback(URI.create(environment.path("HTTP_PROXY").asText()).getPort());
   }
 
   private void grpc() throws Exception {

@@ -109,6 +109,25 @@ class EverydayToolsTest extends Scenario {
   }
 
   @Test
+  void aCursorLeavesOutAMemberWhoHasWithdrawnSinceItBegan() throws Exception {
+    mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {members: id}\n");
+    Rig.Running ads =
+        python(
+            "ads",
+            "psycopg",
+            """
+        cursor = psycopg.connect(url).cursor('names')
+        print(cursor.execute('SELECT name FROM members ORDER BY id').fetchone())
+        input()
+        print(cursor.fetchall())
+        """);
+    assertThat(ads.line()).isEqualTo("('Ann',)");
+    mesh.withdraw(2, "ads");
+    ads.tell("go on");
+    assertThat(ads.lines()).containsExactly("[('Cy',)]");
+  }
+
+  @Test
   void asyncpgsPoolTakesEnumsAndRecords() throws Exception {
     Rig.Running model =
         python(

@@ -155,6 +155,24 @@ class PythonHttpTest extends Scenario {
   }
 
   @Test
+  void whatAServiceKeepsForGoodReachesNoPurposeThatNeedsConsent() throws Exception {
+    mesh.apply(POLICY + "consent: {ads: opt_out}");
+    for (String service : List.of("scorer", "model")) {
+      Instance program = start(service);
+      String answer =
+          request(
+              "open",
+              () -> {
+                Zone.current()
+                    .join(mesh.label("city").about(gateway.consent().of(7).subjects()), "table");
+                return program.post("/ads", "Oslo");
+              });
+      assertThat(answer)
+          .isEqualTo(service.equals("scorer") ? "Oslo [city] [city]" : "403 True [city]");
+    }
+  }
+
+  @Test
   void withOneLabelATokenLowersNothing() throws Exception {
     Instance job = start("job");
     assertThat(request("open", () -> job.post("/ads", "rain"))).isEqualTo("rain [] []");
@@ -217,7 +235,7 @@ class PythonHttpTest extends Scenario {
 
     mesh.apply(TIGHTER);
     await().atMost(PATIENCE).until(() -> !isRunning("Line.handOver"));
-    assertThat(blockedDestinations()).contains("model");
+    await().atMost(PATIENCE).until(() -> blockedDestinations().contains("model"));
   }
 
   @Test

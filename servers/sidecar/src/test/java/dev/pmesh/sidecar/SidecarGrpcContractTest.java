@@ -1,6 +1,5 @@
 package dev.pmesh.sidecar;
 
-import dev.pmesh.testkit.contract.TransferContract;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -14,14 +13,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Each receiver is a plain gRPC server behind a sidecar. */
-class SidecarGrpcContractTest extends TransferContract {
-  private final Rig rig = new Rig();
-  private final Map<String, Channel> channels = new HashMap<>();
+class SidecarGrpcContractTest extends ProgramContract {
 
-  @Override
-  protected String receiverKind() {
-    return "service";
-  }
+  private final Map<String, Channel> channels = new HashMap<>();
 
   @Override
   protected void start() throws IOException {
@@ -37,11 +31,6 @@ class SidecarGrpcContractTest extends TransferContract {
           name,
           rig.channel(sender, name, rig.sidecar(mesh, name).serveGrpc(Rig.ANY_PORT, program)));
     }
-  }
-
-  @Override
-  protected void stop() throws IOException {
-    rig.close();
   }
 
   @Override

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Iterables;
 import com.sun.net.httpserver.HttpServer;
 import dev.pmesh.http.MeshHttpClient;
-import dev.pmesh.testkit.contract.TransferContract;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -14,15 +13,10 @@ import java.util.List;
 import java.util.Map;
 
 /** Each receiver is a plain HTTP server behind a sidecar. */
-class SidecarHttpContractTest extends TransferContract {
-  private final Rig rig = new Rig();
+class SidecarHttpContractTest extends ProgramContract {
+
   private final Map<String, URI> uris = new HashMap<>();
   private MeshHttpClient client;
-
-  @Override
-  protected String receiverKind() {
-    return "service";
-  }
 
   @Override
   protected void start() throws IOException {
@@ -43,11 +37,6 @@ class SidecarHttpContractTest extends TransferContract {
       routes.service(name, uris.get(name));
     }
     client = routes.build();
-  }
-
-  @Override
-  protected void stop() throws IOException {
-    rig.close();
   }
 
   @Override

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -47,7 +46,6 @@ class SidecarKafkaContractTest extends HopContract {
     final String topic;
     final KafkaConsumer<String, String> consumer;
     final Thread thread = new Thread(this::read);
-    final CompletableFuture<Void> go = new CompletableFuture<>();
 
     Reader(String name) throws IOException {
       this.name = name;
@@ -57,7 +55,9 @@ class SidecarKafkaContractTest extends HopContract {
               "bootstrap.servers",
               broker.behind(rig.sidecar(mesh, name)),
               "auto.offset.reset",
-              "earliest");
+              "earliest",
+              "isolation.level",
+              "read_committed");
       consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
       thread.start();
     }
@@ -65,7 +65,7 @@ class SidecarKafkaContractTest extends HopContract {
     /** An arrival has the label that any other instance of the service would now send under. */
     private void read() {
       Gate gate = mesh.enforcer(name).gate();
-      go.join();
+
       try {
         consumer.assign(List.of(new TopicPartition(topic, 0)));
         while (true) {
@@ -83,7 +83,6 @@ class SidecarKafkaContractTest extends HopContract {
     @Override
     public void close() {
       consumer.wakeup();
-      go.complete(null);
       Uninterruptibles.joinUninterruptibly(thread);
     }
   }
@@ -114,16 +113,23 @@ class SidecarKafkaContractTest extends HopContract {
 
   @Override
   protected void transfer(String to, String payload) throws Exception {
-    transferSlowly(to, payload, () -> {});
+    producer.send(new ProducerRecord<>(readers.get(to).topic, payload)).get();
   }
 
-  /** A reader begins only once its first record is stored. */
+  /** The record is stored, and can be fetched only when its transaction commits. */
   @Override
   protected void transferSlowly(String to, String payload, Step meanwhile) throws Exception {
-    Reader reader = readers.get(to);
-    producer.send(new ProducerRecord<>(reader.topic, payload)).get();
-    meanwhile.run();
-    reader.go.complete(null);
+    String topic = readers.get(to).topic;
+    Map<String, Object> settings =
+        Map.of("transactional.id", topic, "transaction.timeout.ms", 120_000);
+    try (var slow =
+        broker.guard(sender).producer(new StringSerializer(), new StringSerializer(), settings)) {
+      slow.initTransactions();
+      slow.beginTransaction();
+      slow.send(new ProducerRecord<>(topic, payload)).get();
+      meanwhile.run();
+      slow.commitTransaction();
+    }
   }
 
   @Override
@@ -143,7 +149,6 @@ class SidecarKafkaContractTest extends HopContract {
               Arrays.copyOf(seal, seal.length - (fault == Fault.DAMAGED ? 1 : 0)));
     }
     faultOffset = broker.sendRaw(record);
-    reader.go.complete(null);
   }
 
   @Override

@@ -3,8 +3,6 @@ package dev.pmesh.sidecar;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.jdbc.Fixtures;
 import dev.pmesh.jdbc.GuardedDataSource;
-import dev.pmesh.testkit.contract.TransferContract;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -16,16 +14,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.util.PSQLException;
 
 /** A transfer is a guarded write, and then a query by a stock driver behind a sidecar. */
-class SidecarSqlContractTest extends TransferContract {
-  private final Rig rig = new Rig();
+class SidecarSqlContractTest extends ProgramContract {
+
   private final Map<String, String> urls = new HashMap<>();
   private GuardedDataSource writer;
 
   @TempDir Path dir;
 
   @Override
-  protected String receiverKind() {
-    return "service";
+  protected boolean carriesMembers() {
+    return false;
   }
 
   @Override
@@ -41,11 +39,6 @@ class SidecarSqlContractTest extends TransferContract {
     for (String name : RECEIVERS) {
       urls.put(name, "jdbc:" + database.behind(rig, name).get("DATABASE_URL"));
     }
-  }
-
-  @Override
-  protected void stop() throws IOException {
-    rig.close();
   }
 
   @Override

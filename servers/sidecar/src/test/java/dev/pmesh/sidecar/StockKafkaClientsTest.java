@@ -142,7 +142,8 @@ class StockKafkaClientsTest extends Scenario {
     try (var producer =
         broker.guard(gateway).producer(new StringSerializer(), new StringSerializer())) {
       for (char member : "abcdefghijkl".toCharArray()) {
-        request("town", () -> producer.send(new ProducerRecord<>(topic, "" + member, "Oslo")));
+        request(
+            "town", () -> producer.send(new ProducerRecord<>(topic, "" + member, "Oslo")).get());
       }
     }
     mesh.stallAudit();

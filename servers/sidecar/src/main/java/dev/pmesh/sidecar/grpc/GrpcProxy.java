@@ -1,5 +1,7 @@
 package dev.pmesh.sidecar.grpc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
@@ -48,13 +50,14 @@ public final class GrpcProxy implements Door.Service, Closeable {
       throws IOException {
     this.program = program;
     this.services =
-        Map.copyOf(
-            Maps.transformEntries(
-                addresses,
-                (name, instances) ->
-                    loop.carry(MeshGrpc.channelBuilder(enforcer, name, instances))
-                        .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
-                        .build()));
+        Maps.toMap(
+            addresses.keySet(),
+            name ->
+                loop.carry(
+                        MeshGrpc.channelBuilder(
+                            enforcer, name, requireNonNull(addresses.get(name))))
+                    .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
+                    .build());
     this.server =
         loop.serve(ProgramGrpc.server(Door.loopback(0)))
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)

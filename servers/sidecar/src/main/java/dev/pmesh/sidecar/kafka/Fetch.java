@@ -105,7 +105,7 @@ final class Fetch {
     var response = (FetchResponseData) broker.ask(header, request);
     response.nodeEndpoints().clear();
     labels.forget();
-    Map<PartitionData, List<Part>> screened = new IdentityHashMap<>();
+    IdentityHashMap<PartitionData, List<Part>> screened = new IdentityHashMap<>();
     try {
       for (FetchableTopicResponse topic : response.responses()) {
         for (PartitionData partition : topic.partitions()) {

@@ -13,10 +13,12 @@ import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.link.PeerMarks;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sidecar's rule. The program is a peer with no enforcer under its service's name: it gets only
@@ -106,6 +108,12 @@ public final class Program {
         service.name());
     if (!service.stateless()) {
       gate.raiseFloor(policy.lackedBy(service.name(), firstVersion(policy, service.name())));
+      if (policy.consent().screen(List.of(service)).isNeeded()) {
+        LoggerFactory.getLogger(Program.class)
+            .warn(
+                "{} needs consent and is not stateless, so it can send nothing once it has had a member's data",
+                service.name());
+      }
     }
   }
 
