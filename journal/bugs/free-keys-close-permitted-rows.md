@@ -9,8 +9,10 @@ whose key was set to itself took the label.
 
 **Fix** of (b). They are left out if `SET` plainly keeps the key, or if the row still has the one key that the update asked for.
 
-**What failed.** (a) is open. A fix let a later row be born with the label if the inserting zone had been public, since the key then seemed hidden whichever way the secret went.
+**What failed.** A first fix of (a) let a later row be born with the label if the inserting zone had been public, since the key then seemed hidden whichever way the secret went.
 That [leaked](free-keys-hide-public-rows.md), and was taken out.
-It would be sound for the part of the label that the policy's sources alone give. That needs a new kind of stored tombstone, since the numbers that marked it are in ordinary use since, and was not built.
 
-**Test.** `FreeKeysTest.rowWhoseKeyIsSetToItselfKeepsItsLabel` failed without the fix of (b). `permittedRowsStayOpenAfterALaterInsert` is expected to fail.
+**Fix** of (a). The part of the label that the policy's sources alone give has a tombstone in a slot of its own, if the inserting zone held nothing beyond the table's source. Later rows are born with that part.
+The rest is still a rise, and blocks, since a secret may have decided it.
+
+**Test.** `FreeKeysTest.rowWhoseKeyIsSetToItselfKeepsItsLabel` and `permittedRowsStayOpenAfterALaterInsert` failed without their fixes. `butNotIfASecretMayHaveHadTheFreeKeysLabelled` holds the other side.

@@ -208,6 +208,7 @@ DECLARE
   buried text;
   target regclass;
   may_lack_parent boolean;
+  inborn text;
 BEGIN
   IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
     SELECT label INTO buried FROM pmesh.tombstones
@@ -217,11 +218,13 @@ BEGIN
   END IF;
   IF NOT pmesh.never_deleted(pmesh.shared_bit(table_id)) THEN
     buried := nullif(concat_ws(',', buried, pmesh.of_free_keys(table_id, in_slot, whole_key)), '');
+    SELECT string_agg(label, ',') INTO inborn FROM pmesh.tombstones
+    WHERE (tbl, slot) = (table_id, -8101243005423321089) AND key >= 1073741824 AND NOT pmesh.covers(own, label);
   END IF;
   IF buried IS NULL OR pmesh.covers(own, buried) THEN
     RETURN own;
   END IF;
-  own := pmesh.extended(own, buried);
+  own := pmesh.joined(concat_ws(',', inborn, own), buried);
   SELECT rel,
     EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgconstrrelid = rel)
       OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND NOT convalidated)

@@ -3,14 +3,12 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -161,15 +159,15 @@ class FreeKeysTest extends OnDatabase {
     site.write("INSERT INTO notes (id) VALUES (10)");
     site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
     assertThat(site.labelOf("notes", 10)).contains("religion");
-    List<String> shown = new ArrayList<>();
-    Throwable denial =
-        catchThrowable(() -> shown.addAll(site.ask("ads", "SELECT id FROM notes").rows()));
-    if (denial == null) {
-      assertThat(shown).containsExactly("9");
-    } else {
-      assertThat(denial).isInstanceOf(BlockedException.class);
-    }
-    ExpectedFailure.of("free-keys-close-permitted-rows", () -> assertThat(denial).isNull());
+    assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("9");
+  }
+
+  @Test
+  void butNotIfASecretMayHaveHadTheFreeKeysLabelled() throws SQLException {
+    site.write("INSERT INTO notes (id) SELECT id" + OTHERS, "religion");
+    site.write("INSERT INTO notes (id) VALUES (10)");
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes"));
   }
 
   @Test

@@ -43,12 +43,15 @@ record FreeKeys(
   /**
    * Call before the insert. It commits the tombstones that stand for many keys, since a row takes
    * those in only when it gets its key, and nothing makes it wait for the insert.
+   *
+   * @param certain the part of the grounds that they would have whatever the secrets are
    */
-  void expect(Access access, String stamp, Label grounds) throws SQLException {
+  void expect(Access access, String stamp, Label grounds, Label certain) throws SQLException {
     if (eachKey("") != null) {
       return;
     }
     Sql ahead = shared(AHEAD_KEY);
+    boolean inborn = !certain.equals(Label.PUBLIC) && underFirstValues(AHEAD_KEY) == null;
     access.call(
         idle ->
             Queries.inTransaction(
@@ -60,6 +63,12 @@ record FreeKeys(
                     Queries.run(idle, Relabelling.ON_ITS_OWN);
                     Access.on(idle).within(own.timeoutSeconds).run("SELECT pmesh.at(?)", stamp);
                     share(own, ahead, grounds);
+                    if (inborn) {
+                      share(
+                          own,
+                          inSlots(Sql.of("" + Tombstones.INBORN_SLOT), Sql.of(""), AHEAD_KEY),
+                          certain);
+                    }
                     return true;
                   } finally {
                     own.release();

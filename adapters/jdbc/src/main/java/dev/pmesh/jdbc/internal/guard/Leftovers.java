@@ -55,7 +55,8 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     Policy policy = session.readers().gate().policy();
     Label grounds = ofFreeKeys(policy, rows);
     if (!done.covers(grounds) && !everyReadHas(policy, grounds)) {
-      freeKeys(parameters).expect(session.beside(), plans.schema().stamp(), grounds);
+      freeKeys(parameters)
+          .expect(session.beside(), plans.schema().stamp(), grounds, certain(policy));
     }
     return grounds;
   }
@@ -115,6 +116,20 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     if (!everyReadHas(policy, grounds)) {
       leaveToCaller(held, grounds, freeKeys(parameters).label(grounds, listing("k")));
     }
+  }
+
+  /** What the policy alone gives the other inputs, unless a secret may have had the write run. */
+  private Label certain(Policy policy) throws SQLException {
+    Label zone = session.readers().gate().zone().label();
+    Label label = Label.PUBLIC;
+    for (int i = 0; everyReadHas(policy, zone) && i < plan.footprint().inputs().size(); i++) {
+      Input input = plan.footprint().inputs().get(i);
+      if (i != plan.target()) {
+        label = label.join(input.table().source(policy, input.columns()));
+        label = label.join(input.table().source(policy).orElse(Label.PUBLIC));
+      }
+    }
+    return label;
   }
 
   private Label ofFreeKeys(Policy policy, RowLabels rows) throws SQLException {

@@ -26,6 +26,12 @@ public record Tombstones(Table table) {
   static final long EVERY_SLOT = -8101243005423321088L;
 
   /**
+   * The slot for the part of their label that no secret has decided. A later row is born with it,
+   * and so was never in sight. {@code pmesh.revive} has it too.
+   */
+  static final long INBORN_SLOT = EVERY_SLOT - 1;
+
+  /**
    * Finds those that stand for all free keys of their slot. A hash that falls here can only add a
    * label. {@code pmesh.of_free_keys} has it too.
    */
