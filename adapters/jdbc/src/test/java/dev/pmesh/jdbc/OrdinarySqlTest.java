@@ -80,6 +80,13 @@ class OrdinarySqlTest extends OnDatabase {
     site.write("INSERT INTO t_log (id) VALUES (13)");
     site.unseen("ALTER TABLE t_log ALTER body TYPE text USING faith");
     assertFails("55000", () -> site.ask("ads", "SELECT body FROM t_log"));
+
+    site.admin("SELECT pmesh.release('t_log')");
+    assertThat(
+            site.admin(
+                "SELECT relname FROM pg_class c WHERE relname IN ('t_log', 't_log_2')"
+                    + " AND (relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid))"))
+        .isEmpty();
   }
 
   @Test
@@ -102,7 +109,9 @@ class OrdinarySqlTest extends OnDatabase {
     assertBlocked(() -> site.ask("ads", next));
     assertBlocked(() -> site.ask("ads", attempt));
     assertThat(site.labelOf("notes", 1)).isEmpty();
-    assertThat(site.ask("app", take).rows()).containsExactly("3");
+    site.write("BEGIN");
+    assertThat(site.write(take, "clicks").rows()).containsExactly("3");
+    site.write("COMMIT");
     assertThat(site.labelOf("notes", 1)).contains("religion");
   }
 

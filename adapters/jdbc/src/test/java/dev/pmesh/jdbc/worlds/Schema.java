@@ -216,6 +216,8 @@ final class Schema {
   private void table(Relation table, Type keyType) {
     List<String> parts = new ArrayList<>();
     boolean first = tables.isEmpty();
+    // A table that is refused would stop all whose triggers and cascades reach it.
+    boolean tame = first || ordinary;
     boolean generatedKey = !mirrored && !ordinary && keyType == Type.INT4 && dice.percent(30);
     table.columns.add(new Column("k", keyType, false, generatedKey));
     parts.add("k " + keyType.sql + (generatedKey ? " GENERATED ALWAYS AS (n) STORED" : ""));
@@ -224,15 +226,14 @@ final class Schema {
         "n int"
             + (mirrored ? "" : dice.pick("", "", " NOT NULL", " DEFAULT 2", " CHECK (n <> 7)")));
     table.columns.add(Column.open("w", Type.TEXT));
-    String fallback =
-        !first && dice.percent(3) ? peeking("1") : dice.pick("lower('W')", "twice(4)");
+    String fallback = !tame && dice.percent(3) ? peeking("1") : dice.pick("lower('W')", "twice(4)");
     parts.add("w text DEFAULT " + fallback);
     for (String name : List.of("c", "d")) {
       Type type =
           dice.from(
               dice.percent(25)
                   ? keyType.coarser()
-                  : first || dice.percent(90) ? Type.BUILT_IN : Type.OWN);
+                  : tame || dice.percent(90) ? Type.BUILT_IN : Type.OWN);
       table.columns.add(Column.open(name, type));
       parts.add(name + " " + type.sql);
     }
@@ -272,7 +273,9 @@ final class Schema {
         secret
             ? dice.pick(
                 "upper(s)", "(r + n)::text", "(make_date(r, 2, n * 7) - '2000-01-01')::text")
-            : !tables.isEmpty() && dice.percent(15) ? "peek(n)" : "w || twice(n)::text";
+            : !tables.isEmpty() && !ordinary && dice.percent(15)
+                ? "peek(n)"
+                : "w || twice(n)::text";
     return name + " text GENERATED ALWAYS AS (" + value + ") STORED";
   }
 

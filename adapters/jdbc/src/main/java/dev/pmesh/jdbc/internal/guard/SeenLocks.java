@@ -28,20 +28,20 @@ record SeenLocks(Session session, Plans plans, Plan plan) {
       session.readers().gain(label(), ORIGIN);
       return outcome;
     }
-    Label before = label();
-    session.readers().gain(before, ORIGIN);
+    session.readers().gain(label(), ORIGIN);
     return session
         .transaction()
         .atomically(
             () -> {
               Outcome outcome = statement.run();
-              if (!before.covers(label())) {
+              Label seen = label();
+              if (!session.readers().gate().zone().label().covers(seen)) {
                 throw Stop.INPUT_ROSE.exception();
               }
               for (Input whole : plan.written()) {
                 TableLabels table = new TableLabels(session, plans, whole);
-                table.admit(before);
-                table.leftAnyRow(before, before);
+                table.admit(seen);
+                table.leftAnyRow(seen, seen);
               }
               return outcome;
             });
