@@ -10,7 +10,6 @@ import io.grpc.Status;
 import io.grpc.SynchronizationContext.ScheduledHandle;
 import io.grpc.util.ForwardingLoadBalancer;
 import io.grpc.util.ForwardingLoadBalancerHelper;
-import io.grpc.util.ForwardingSubchannel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -179,34 +178,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
 
       @Override
       public Subchannel createSubchannel(CreateSubchannelArgs args) {
-        Subchannel subchannel = helper.createSubchannel(args);
-        return new ForwardingSubchannel() {
-          /** A connection that is given up may still report, and must not come back. */
-          private boolean dropped;
-
-          @Override
-          public void shutdown() {
-            dropped = true;
-            ready.remove(subchannel);
-            super.shutdown();
-          }
-
-          @Override
-          protected Subchannel delegate() {
-            return subchannel;
-          }
-
-          @Override
-          public void start(SubchannelStateListener listener) {
-            subchannel.start(
-                state -> {
-                  if (!dropped) {
-                    observe(subchannel, state.getState());
-                  }
-                  listener.onSubchannelState(state);
-                });
-          }
-        };
+        return new Redialing(helper, args, Balancer.this::observe);
       }
     }
   }

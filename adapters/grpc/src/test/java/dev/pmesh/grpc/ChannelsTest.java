@@ -19,6 +19,7 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.HttpConnectProxiedSocketAddress;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.ProxyDetector;
 import io.grpc.ServerServiceDefinition;
@@ -255,6 +256,26 @@ class ChannelsTest extends MeshFixture {
     Set<String> first = instancesReached(channel, Fleet.MAX_CONNECTIONS);
     first.forEach(index -> rig.servers().get(Integer.parseInt(index)).shutdownNow());
     assertThat(instancesReached(channel, 4)).doesNotContainAnyElementsOf(first);
+  }
+
+  /** With gRPC's own pauses, twelve tries would take five minutes. */
+  @Test
+  void anInstanceThatIsLongAwayIsStillTriedOftenAndUsedOnItsReturn() throws IOException {
+    InetSocketAddress address;
+    ManagedChannel channel;
+    try (ServerSocket away = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      address = (InetSocketAddress) away.getLocalSocketAddress();
+      channel =
+          rig.open(
+              MeshGrpc.channelBuilder(ads, "profiles", List.of("127.0.0.1:" + address.getPort())));
+      channel.getState(true);
+      away.setSoTimeout(45_000);
+      for (int tries = 0; tries < 12; tries++) {
+        away.accept().close();
+      }
+    }
+    rig.start(MeshGrpc.server(profiles, address).addService(Rig.answering(request -> "back")));
+    assertThat(instancesReached(channel, 1)).containsExactly("back");
   }
 
   /** To two instances, which answer calls with their numbers and leave streams open. */
