@@ -55,6 +55,13 @@ Upserts and updates get up to eight and share nothing, since two such transactio
 
 At most two commits are under way on a connection. The rest wait in the client, where a failover leaves no doubt about them, and where they are checked again if the policy changes.
 
+### Upserts share commits too
+
+On a tenth of the fleet, clients earned up to 32 connections for their upserts, and primaries had 227 to 261 backends. The argument above was too fearful. A deadlock needs two rows that are both in two commits at once,
+and it only costs the 50 ms of a pipe's lock timeout, after which each write runs alone. So upserts now share commits on two connections, with one commit under way on each. After two such timeouts in a second, they run alone for 5 s.
+
+The next run had 141 to 198 backends, and the databases took 328 µs a request in place of 360. A write's median was 13 to 20 ms, where it had been 18. That is one run each, on other machines and beside other changes.
+
 ## Overload
 
 The first version did not recover. On a tenth of the fleet at 40,000 requests a second, a shard failed over, and its writes then failed for the remaining 45 s. The new primary started about 2,200 processes in that time.
@@ -79,3 +86,8 @@ A read must show every acknowledged write. Three ways to know that a standby has
 
 Only the third was built. Each commit is on one of the two before it is acknowledged, and the primary's lease shows that no other server has committed. As it is dearer than a healthy primary, it is used only while that one is slow.
 The lease's renewals show when it has recovered, so no caller's read is spent on finding out.
+
+A busy standby has never replayed all that it has received, so nearly every read took the third round trip. The reads now follow that last question in the same packet, and their answers are dropped if it shows too little. That was not timed.
+
+**Why not always?** On a tenth of the fleet, primaries are 75% busy and standbys 15%. But a client there has about 1.3 reads for a shard in each round trip. So each read would cost it three packets in place of one, on machines that are as busy as the primaries.
+That is arithmetic, and was not run. It would pay from about ten reads a round trip. To use a standby's cores, put another shard's primary on its machine.
