@@ -43,6 +43,7 @@ public final class SilentBrokers {
 
   private static final int QUESTIONS_A_PATIENCE = 5;
   private static final int ANSWER_MILLIS = 5000;
+  private static final int LATELY_MILLIS = 1000;
 
   private final KafkaClient client;
   private final Metadata metadata;
@@ -50,12 +51,20 @@ public final class SilentBrokers {
   private final int patienceMillis;
   private final int askEveryMillis;
   private final @Nullable BrokerLags lags;
+  private final boolean hasHome;
 
   /** The connections that the client has wanted to use, by Kafka's id for each. */
   private final Map<String, Link> links = new HashMap<>();
 
+  /**
+   * Whether a producer waits for the only broker that it has used lately, and may send it no more.
+   * Kafka would wake its thread for each new batch, which can only wait for that answer too.
+   */
+  private volatile boolean blocked;
+
   private static final class Link {
     final Node node;
+    long wantedAt;
     boolean waiting;
     long waitingSince;
     boolean asking;
@@ -72,8 +81,12 @@ public final class SilentBrokers {
   }
 
   private SilentBrokers(
-      KafkaClient client, Metadata metadata, int patienceMillis, @Nullable BrokerLags lags) {
-    this.lags = lags;
+      KafkaClient client,
+      Metadata metadata,
+      int patienceMillis,
+      @Nullable PromptPartitions places) {
+    this.lags = places == null ? null : places.lags();
+    this.hasHome = places != null && places.hasHome();
     this.client = client;
     this.metadata = metadata;
     this.bootstrap = new SilentBootstrap(client, metadata::fetch);
@@ -100,13 +113,14 @@ public final class SilentBrokers {
     return consumer;
   }
 
-  private static void insertInto(Object owner, int patienceMillis, @Nullable BrokerLags lags) {
+  private static void insertInto(
+      Object owner, int patienceMillis, @Nullable PromptPartitions places) {
     SilentBrokers watch =
         new SilentBrokers(
             (KafkaClient) read(owner, "client"),
             (Metadata) read(owner, "metadata"),
             patienceMillis,
-            lags);
+            places);
     Object watched =
         Proxy.newProxyInstance(
             KafkaClient.class.getClassLoader(),
@@ -120,6 +134,7 @@ public final class SilentBrokers {
       return switch (method.getName()) {
         case "ready" -> ready((Node) args[0], (long) args[1]);
         case "poll" -> poll(bootstrap.beforePoll((long) args[0], (long) args[1]), (long) args[1]);
+        case "wakeup" -> blocked ? null : method.invoke(client);
         default -> method.invoke(client, args);
       };
     } catch (InvocationTargetException e) {
@@ -130,6 +145,7 @@ public final class SilentBrokers {
   /** Kafka asks this before each request, and again and again while it has to wait. */
   private boolean ready(Node node, long now) {
     Link link = link(node);
+    link.wantedAt = now;
     if (!link.waiting) {
       link.waiting = true;
       link.waitingSince = now;
@@ -139,11 +155,19 @@ public final class SilentBrokers {
 
   private List<ClientResponse> poll(long timeout, long now) {
     boolean waiting = false;
+    int used = 0;
+    boolean full = false;
     for (Link link : links.values()) {
       waiting |= link.waiting;
+      if (now - link.wantedAt < LATELY_MILLIS) {
+        used++;
+        full = link.waiting && !client.isReady(link.node, now);
+      }
     }
+    blocked = hasHome && used == 1 && full;
     List<ClientResponse> responses =
         client.poll(waiting ? Math.min(timeout, askEveryMillis) : timeout, now);
+    blocked = false;
     for (ClientResponse response : responses) {
       Link link = links.get(response.destination());
       if (link != null) {

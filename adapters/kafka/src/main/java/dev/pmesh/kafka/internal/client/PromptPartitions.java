@@ -54,7 +54,7 @@ public final class PromptPartitions implements Partitioner {
   }
 
   /** Gives null, and changes nothing, if the producer's settings say how to place records. */
-  public static @Nullable BrokerLags insertInto(KafkaProducer<?, ?> producer) {
+  public static @Nullable PromptPartitions insertInto(KafkaProducer<?, ?> producer) {
     var config = (ProducerConfig) ClientFields.read(producer, "producerConfig");
     Map<String, Object> settings = config.originals();
     if (settings.keySet().stream().anyMatch(name -> name.startsWith("partitioner."))) {
@@ -69,7 +69,15 @@ public final class PromptPartitions implements Partitioner {
         producer,
         "partitionerPlugin",
         Plugin.wrapInstance(own, null, ProducerConfig.PARTITIONER_CLASS_CONFIG));
-    return own.lags;
+    return own;
+  }
+
+  public BrokerLags lags() {
+    return lags;
+  }
+
+  public boolean hasHome() {
+    return home != null;
   }
 
   @Override
