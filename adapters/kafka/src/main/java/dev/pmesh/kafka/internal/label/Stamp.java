@@ -91,11 +91,11 @@ final class Stamp {
   }
 
   private boolean isFor(Topic other) {
-    return Arrays.equals(topic, other.nameBytes);
+    return topic == other.nameBytes;
   }
 
   private static int slot(int hash, Topic topic) {
-    return ((hash + topic.name.hashCode()) * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
+    return ((hash + System.identityHashCode(topic)) * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
   }
 
   private Stamp keptIn(@Nullable Stamp[] slots, int slot) {
