@@ -11,6 +11,9 @@ A plain deadline was not used: it would end a sound server that has much to repl
 
 **Cost.** Both commands also fail while a standby's replay is more than 8 s behind.
 
-**Limit.** A replay that hangs on its disk is reported, but its keeper cannot tell it from a slow one, and waits. If the primary fails too, two copies are down.
+**Later.** A replay that hung with no signal still stopped a failover for good. Its keeper now restarts the server once the kernel has not run that process for 7 s, while the keeper waits for it or it fetches nothing. One that is slow does run.
+That became harmless once [such a restart kept the copy's vote](wholly-frozen-standbys-need-vouch.md). The first try waited 10 s and never fired, since a timer wakes the process about that often.
 
-**Tests.** `UnfitStandbysTest.aStandbyThatFlushesButCannotTakeOverIsReported` and `FrozenStandbysTest.standbyWithOneFrozenProcessDoesNotHoldUpAFailover`.
+**Limit.** If the whole disk hangs, a restart cures nothing. With the primary gone too, that is two copies of three.
+
+**Tests.** `UnfitStandbysTest.aStandbyThatFlushesButCannotTakeOverIsReported` and `FrozenStandbysTest.standbyWithOneFrozenProcessDoesNotHoldUpAFailover`, and there `replaysThatHangWithNoSignalDoNotStopAFailover`, which failed without the restart.

@@ -1,4 +1,4 @@
-# wholly-frozen-standbys-need-vouch (open)
+# wholly-frozen-standbys-need-vouch
 
 **Found by** an independent tester (a model), in what the fix for [frozen-standby-restart-needs-vouch](frozen-standby-restart-needs-vouch.md) leaves.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The keeper's own query times out, which ends its session, and it restarts the server. A restarted standby is no witness.
 
-**No fix was tried.** The keeper would have to wake the server while its own thread waits in the query, or go on with a new session in the middle of a vote. A hang that no signal caused would remain.
+**Fix.** A keeper no longer doubts its disk when it restarts a server that still ran, and only timed out. It has run throughout itself, and the server has held the disk all along.
+It does doubt it if the folder is then another, or the log ends before what it had seen replayed.
 
-**Test.** `FrozenStandbysTest.soDoStandbysWhoseProcessesAreAllFrozen` is expected to fail.
+**Not taken.** Waking the server from a second thread would cure only what a signal caused.
+
+**Test.** `FrozenStandbysTest.soDoStandbysWhoseProcessesAreAllFrozen`, which was an expected failure.
