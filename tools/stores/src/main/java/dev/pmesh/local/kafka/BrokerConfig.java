@@ -79,6 +79,7 @@ final class BrokerConfig {
     config.put("broker.session.timeout.ms", "2000");
     config.put("broker.heartbeat.interval.ms", "300");
     config.put("controller.quorum.fetch.timeout.ms", "800");
+    config.put("controller.quorum.election.timeout.ms", "500");
     config.put("replica.lag.time.max.ms", "5000");
     // A firewall may forget a connection, and Kafka would wait 30 s for each such one in turn.
     config.put("replica.socket.timeout.ms", "5000");

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.pmesh.local.health.DiskProbe;
 import dev.pmesh.local.health.Health;
 import dev.pmesh.local.health.LinkProbe;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -138,12 +141,16 @@ public final class BrokerMain {
           "other copies to lead its partitions",
           status,
           heirs,
-          peers ->
-              membership.lists(controller.image().cluster().brokers().keySet())
-                  && disks.mayServe(controller.image(), peers.keySet(), status::hasNewDisk)
-                  && (QuorumGate.anyServing(peers)
-                      ? repair.round(peers)
-                      : first.mayServe(controller.image(), peers)));
+          peers -> {
+            Set<Integer> starting =
+                Maps.filterValues(peers, peer -> peer.stage() != Stage.SERVING).keySet();
+            controller.endSessions(Sets.union(starting, Set.of(index)), own.end().offset());
+            return membership.lists(controller.image().cluster().brokers().keySet())
+                && disks.mayServe(controller.image(), peers.keySet(), status::hasNewDisk)
+                && (QuorumGate.anyServing(peers)
+                    ? repair.round(peers)
+                    : first.mayServe(controller.image(), peers));
+          });
     }
     status.reached(Stage.VOTING);
     DiskAge.release(logs);

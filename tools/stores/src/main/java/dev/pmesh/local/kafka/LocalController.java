@@ -2,8 +2,11 @@ package dev.pmesh.local.kafka;
 
 import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import kafka.server.ControllerServer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
@@ -15,7 +18,9 @@ import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ElectLeadersRequest;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.controller.BrokerIdAndEpoch;
 import org.apache.kafka.controller.ControllerRequestContext;
+import org.apache.kafka.controller.QuorumController;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.raft.FollowerState;
@@ -38,6 +43,10 @@ final class LocalController {
   private static final Field QUORUM = field(KafkaRaftClient.class, "quorum");
   private static final Field STATE = field(QuorumState.class, "state");
   private static final Field HEARD_LEADER = field(FollowerState.class, "hasFetchedFromLeader");
+  private static final Field BROKERS = field(QuorumController.class, "clusterControl");
+  private static final Field HEARTBEATS = field(BROKERS.getType(), "heartbeatManager");
+  private static final Field TRACKER = field(HEARTBEATS.getType(), "tracker");
+  private static final Field CONTACTS = field(TRACKER.getType(), "contactTimes");
 
   private final ControllerServer server;
   private final KafkaRaftClient<?> raft;
@@ -130,6 +139,27 @@ final class LocalController {
       LOG.warn("Fencing broker {}, which most nodes no longer hear", broker);
     } catch (NotControllerException e) {
       LOG.debug("A new controller counts as active just before it takes heartbeats", e);
+    }
+  }
+
+  /**
+   * If this controller is the active one, it waits no longer for the heartbeats of processes that
+   * have ended. A new controller gives each a whole session.
+   *
+   * @param upTo the last epoch in which such a process can have registered
+   */
+  @SuppressWarnings("unchecked") // The type of Kafka's field.
+  void endSessions(Set<Integer> restarted, long upTo) {
+    try {
+      Object heartbeats = HEARTBEATS.get(BROKERS.get(server.controller()));
+      if (heartbeats != null) {
+        long longAgo = System.nanoTime() - TimeUnit.MINUTES.toNanos(1);
+        ((Map<BrokerIdAndEpoch, Long>) CONTACTS.get(TRACKER.get(heartbeats)))
+            .replaceAll(
+                (who, at) -> restarted.contains(who.id()) && who.epoch() <= upTo ? longAgo : at);
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
     }
   }
 
