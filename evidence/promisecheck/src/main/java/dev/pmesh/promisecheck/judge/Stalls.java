@@ -98,7 +98,7 @@ final class Stalls {
   Stalls(Evidence evidence, Event run) {
     start = run.from();
     end = tick(run.to());
-    sparesBroker = run.note().equals("STORES");
+    sparesBroker = List.of("STORES", "NODES").contains(run.note());
     blackouts = sparesBroker || run.note().equals("BLACKOUTS");
     if (run.hop() == Event.Hop.SIDECAR) {
       flows.putAll(THROUGH_SIDECARS);

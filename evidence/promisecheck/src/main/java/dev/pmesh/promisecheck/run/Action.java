@@ -30,6 +30,12 @@ enum Action {
   CLOCK_STEP,
   /** A graceful stop, and a start from the other build's jars. */
   UPGRADE,
+  /** Each sync of a broker, or of the primary, takes a second. */
+  SLOW_DISK,
+  /** A broker restarts with one more in its list. */
+  GROW,
+  /** That one gets partitions. */
+  REBALANCE,
   BACK_UP_ROOTS,
   RESTORE_ROOTS,
   /** The process runs for only an eighth of the time. */

@@ -89,10 +89,14 @@ final class Database extends Victim {
   void suffer(Step step) throws IOException, InterruptedException {
     long began = Event.now();
     switch (step.action()) {
-      case FAILOVER, FAILOVER_TO_OLD_DISK, TWO_PRIMARIES -> {
+      case FAILOVER, FAILOVER_TO_OLD_DISK, TWO_PRIMARIES, SLOW_DISK -> {
         if (shard.primary(node.credentials()).filter(p -> p.name().equals(name)).isPresent()) {
           Chores.sleepUntil(began + ASK_AHEAD);
-          depose(step);
+          if (step.action() == Action.SLOW_DISK) {
+            super.suffer(step);
+          } else {
+            depose(step);
+          }
         }
       }
       case BACKUP, DUMP -> {

@@ -29,6 +29,7 @@ final class Machine implements AutoCloseable {
   final AdminClient control;
   final AuditReader audit;
   final Upgrade upgrade = new Upgrade(this);
+  final AddedBroker added = new AddedBroker(this);
 
   Machine(Options options) throws IOException {
     this.options = options;
@@ -93,6 +94,7 @@ final class Machine implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    added.kill();
     audit.close();
     control.close();
     recorder.close();

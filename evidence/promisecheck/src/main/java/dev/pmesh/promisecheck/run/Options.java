@@ -35,15 +35,21 @@ public final class Options {
      * Brokers and copies restart while another is away, and the site loses power. Nobody vouches.
      */
     STORES,
+    /** Disks turn slow, a broker is added, and all old brokers crash. Needs strace. */
+    NODES,
     /** Nothing fails, but roots are added and certificates revoked. */
     UPKEEP,
     NONE;
+
+    boolean ofStores() {
+      return this == STORES || this == NODES;
+    }
 
     boolean overlap() {
       return this != OUTAGES
           && this != OVERLOAD
           && this != BLACKOUTS
-          && this != STORES
+          && !ofStores()
           && this != UPKEEP
           && this != NONE;
     }
@@ -139,6 +145,9 @@ public final class Options {
     if (faults == Faults.UPKEEP && (roots != 3 || !alone())) {
       throw new IllegalArgumentException("Upkeep needs three roots on one machine");
     }
+    if (faults == Faults.NODES && !alone()) {
+      throw new IllegalArgumentException("NODES runs on one machine");
+    }
     if (faults == Faults.RESTORES && reserves) {
       throw new IllegalArgumentException("Restores are judged by a lease of 5 s: drop --reserves");
     }
@@ -156,10 +165,7 @@ public final class Options {
 
   /** Freezes are timed to outlast a lease of 5 s. Older builds take no option for reserves. */
   Shape withLeases(Shape usual) {
-    return reserves
-            || faults == Faults.BLACKOUTS
-            || faults == Faults.STORES
-            || faults == Faults.UPKEEP
+    return reserves || faults == Faults.BLACKOUTS || faults.ofStores() || faults == Faults.UPKEEP
         ? usual
         : usual.withLeases(5000, upgrades() ? usual.reserveMs() : 0);
   }

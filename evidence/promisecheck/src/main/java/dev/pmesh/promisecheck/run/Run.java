@@ -206,7 +206,7 @@ public final class Run {
           if (options.upgrades()) {
             machine.upgrade.migrate(start);
           }
-          if (options.faults == Options.Faults.STORES) {
+          if (options.faults.ofStores()) {
             return;
           }
           new Doubts(

@@ -44,6 +44,8 @@ final class Timeline {
       timeline.lane(20, 3, timeline::blackout);
     } else if (options.faults == Options.Faults.STORES) {
       timeline.lane(10, 3, timeline::stores);
+    } else if (options.faults == Options.Faults.NODES) {
+      timeline.nodes();
     } else if (options.faults.overlap()) {
       // Once on its own, since another fault can keep the admin from proposing anything meanwhile.
       timeline.now = WARDENS_FREEZE;
@@ -265,6 +267,17 @@ final class Timeline {
       add(30, tier.get(2), Action.STOP, 0);
     }
     return 85;
+  }
+
+  private void nodes() {
+    now = 15;
+    each(Layout.DATABASES, 0, Action.SLOW_DISK, 16);
+    add(25, shuffled(layout.brokers()).get(0), Action.SLOW_DISK, 16);
+    now += 50;
+    now += each(shuffled(layout.brokers()), 20, Action.GROW, 0) + 20;
+    now += add(0, layout.brokers().get(0), Action.REBALANCE, 20);
+    each(layout.brokers(), 0, Action.KILL, 1);
+    steps.removeIf(step -> step.at() > options.seconds * Event.SECOND);
   }
 
   private int blackout(int kind) {

@@ -10,8 +10,10 @@ import dev.pmesh.promisecheck.run.Timeline.Step;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * One process of this machine. It suffers its steps of the timeline, and is restarted if it dies.
  */
 class Victim {
+  private static final String SYNCS = "fsync,fdatasync";
+
   /** A node's folder, and whether its peers hold enough for it to be lost now. */
   record Disk(Path dir, Callable<Boolean> expendable) {}
 
@@ -93,6 +97,17 @@ class Victim {
         recorder.note(Kind.FAULT, name, began, step.action().name());
         relaunch(machine.upgrade.later(name));
       }
+      case SLOW_DISK -> {
+        delaySyncsUntil(began + step.lasts());
+        recorder.note(Kind.FAULT, name, began, step.action().name());
+      }
+      case GROW -> {
+        Launch longer = machine.added.introduceTo(child.launch());
+        child.stop();
+        recorder.note(Kind.FAULT, name, began, step.action().name());
+        relaunch(longer);
+      }
+      case REBALANCE -> machine.added.giveShare();
       case BACK_UP_ROOTS -> RootRestore.backUp(machine, name);
       case RESTORE_ROOTS -> {
         child.kill();
@@ -111,6 +126,23 @@ class Victim {
         recorder.note(Kind.FAULT, name, began, step.action().name());
       }
       default -> halt(step);
+    }
+  }
+
+  private void delaySyncsUntil(long end) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("strace", "-qqf", "-etrace=" + SYNCS));
+    command.add("-einject=" + SYNCS + ":delay_enter=1s");
+    Stream.concat(Stream.of(child.handle()), child.handle().descendants())
+        .forEach(process -> command.add("-p" + process.pid()));
+    Process tracer =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      Chores.sleepUntil(end);
+      if (!tracer.isAlive()) {
+        throw new IOException("strace could not attach to " + name);
+      }
+    } finally {
+      tracer.destroy();
     }
   }
 
