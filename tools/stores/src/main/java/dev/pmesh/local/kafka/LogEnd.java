@@ -2,16 +2,21 @@ package dev.pmesh.local.kafka;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.internal.FileRecords;
@@ -44,6 +49,21 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
       }
     }
     return newestFirst.isEmpty() ? EMPTY : ofExpired(newestFirst.get(newestFirst.size() - 1));
+  }
+
+  interface Reader<T> {
+    LogEnd of(T partition) throws IOException;
+  }
+
+  /** Reads many side by side. */
+  static <T> List<LogEnd> ofEach(List<T> partitions, Reader<T> reader) throws IOException {
+    ExecutorService threads = ForkJoinPool.commonPool();
+    List<LogEnd> ends = new ArrayList<>();
+    for (Future<LogEnd> end :
+        partitions.stream().map(one -> threads.submit(() -> reader.of(one))).toList()) {
+      ends.add(Futures.getChecked(end, IOException.class));
+    }
+    return ends;
   }
 
   /** The oldest comes first. */

@@ -2,6 +2,7 @@ package dev.pmesh.local.kafka;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Table;
@@ -77,6 +78,7 @@ final class StatusPort {
   private static final int ASK_PULSES = 3;
   private static final int ASK_ENDS = 4;
   private static final int ASK_HEALTH = 5;
+  private static final int ENDS_AT_ONCE = 32;
   private static final int TIMEOUT_MILLIS = 10_000;
 
   /** After a cut, a new connection is back sooner than the old one's retransmissions. */
@@ -269,8 +271,10 @@ final class StatusPort {
     for (String name = in.readUTF(); !name.isEmpty(); name = in.readUTF()) {
       partitions.add(folder(name));
     }
-    for (Path partition : partitions) {
-      LogEnd.of(partition).write(out);
+    for (List<Path> some : Lists.partition(partitions, ENDS_AT_ONCE)) {
+      for (LogEnd end : LogEnd.ofEach(some, LogEnd::of)) {
+        end.write(out);
+      }
       // The peer's patience is for each answer, and all of them may take longer.
       out.flush();
     }
@@ -318,8 +322,9 @@ final class StatusPort {
       Stream<String> names = partitions.stream().map(p -> p.topicPartition().toString());
       String[] list = Stream.concat(names, Stream.of("")).toArray(String[]::new);
       DataInputStream in = id == self ? null : ask(socket, id, ASK_ENDS, list);
-      for (TopicIdPartition partition : partitions) {
-        ends.put(partition, in == null ? ownEnd(partition) : LogEnd.read(in));
+      List<LogEnd> own = in == null ? LogEnd.ofEach(partitions, this::ownEnd) : List.of();
+      for (int i = 0; i < partitions.size(); i++) {
+        ends.put(partitions.get(i), in == null ? own.get(i) : LogEnd.read(in));
       }
       return Optional.of(ends);
     } catch (IOException e) {
