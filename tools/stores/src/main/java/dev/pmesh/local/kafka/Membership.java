@@ -54,12 +54,13 @@ final class Membership {
   /** Call before it votes. */
   void await(Supplier<Map<Integer, Integer>> sizes) throws IOException, InterruptedException {
     if (size != before || !Files.exists(file)) {
-      Optional<String> obstacle;
-      for (int round = 1; (obstacle = obstacle(sizes.get())).isPresent(); round++) {
+      Optional<String> obstacle = obstacle(sizes.get());
+      for (int round = 1; obstacle.isPresent(); round++) {
         if (round % 50 == 0) {
           LoggerFactory.getLogger(Membership.class).warn("Not starting yet, as {}", obstacle.get());
         }
         Thread.sleep(200);
+        obstacle = obstacle(sizes.get());
       }
       Path draft = file.resolveSibling("nodes.tmp");
       Files.writeString(draft, size + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
