@@ -46,7 +46,7 @@ public record Figures(Map<Count, Long> counts, Map<Wait, byte[]> waits) {
 
   static byte[] encode(Histogram histogram) {
     ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-    int length = histogram.encodeIntoCompressedByteBuffer(buffer, 1);
+    int length = histogram.encodeIntoCompressedByteBuffer(buffer);
     return Arrays.copyOf(buffer.array(), length);
   }
 
