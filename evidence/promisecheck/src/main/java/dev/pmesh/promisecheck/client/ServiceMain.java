@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.exits.FileSink;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.promisecheck.history.Event.Hop;
+import dev.pmesh.promisecheck.history.Offer;
 import dev.pmesh.promisecheck.history.Payload;
 import dev.pmesh.promisecheck.history.Recorder;
 import dev.pmesh.promisecheck.history.Rules;
@@ -113,6 +114,9 @@ public final class ServiceMain {
     new Web(service).serve(records);
     new Events(service).digestOrders();
     new Events(service).parkFaulty();
+    if (Boolean.getBoolean(Offer.PROPERTY)) {
+      new Offers(service).relay(new Rows(service).pool(), records);
+    }
   }
 
   private static void receive(Service service, Path records)
@@ -169,6 +173,9 @@ public final class ServiceMain {
     new Sharing(service, calls).start();
     Rows rows = new Rows(service);
     service.repeat("write", 0.04, rows::write);
+    if (Boolean.getBoolean(Offer.PROPERTY)) {
+      new Offers(service).produce(rows.pool());
+    }
     service.trickle("shelve", rows::shelve);
     service.trickle("copy", rows::copy);
     service.trickle("bulk", random -> new Bulk(service).write(rows.pool(), random));

@@ -54,6 +54,8 @@ public record Event(
     PROPOSED,
     /** A change was acknowledged. The note is its version. */
     FENCED,
+    /** A member's choice was acknowledged. The id is the member, and the note the choice. */
+    CHOSE,
     FAULT,
     /** A process is listening again. */
     BACK,
@@ -132,6 +134,8 @@ public record Event(
     SUM,
     /** One in some hundred of the forbidden sends that overload the audit. */
     STORM,
+    /** One member's data, on its way to a sink that needs her consent. */
+    OFFER,
     NONE
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.promisecheck.judge;
 import com.google.common.base.Splitter;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
+import dev.pmesh.promisecheck.history.Offer;
 import dev.pmesh.promisecheck.history.Records;
 import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.promisecheck.judge.Verdict.Promise;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Holds a run's record against the promises. It uses no code of the product. */
 public final class Judge {
@@ -28,6 +30,7 @@ public final class Judge {
   private final Stalls stalls;
   private final Restores restores;
   private final Outcomes outcomes;
+  private final Withdrawals withdrawals;
   private final Map<Long, String> digestPlaces = new HashMap<>();
 
   private Judge(Evidence evidence, Event run, long skew) {
@@ -37,6 +40,7 @@ public final class Judge {
     versions = evidence.versions;
     stalls = new Stalls(evidence, run);
     restores = new Restores(evidence, skew);
+    withdrawals = new Withdrawals(verdict, skew);
     outcomes = new Outcomes(evidence, verdict, skew);
   }
 
@@ -52,6 +56,7 @@ public final class Judge {
       throw new IOException(records + " has no record of a run that reached its end");
     }
     Judge judge = new Judge(evidence, run, skew);
+    Records.read(records, judge.withdrawals::add);
     Records.read(records, judge::weigh);
     judge.conclude();
     if (run.note().matches("OUTAGES|UPKEEP")) {
@@ -109,6 +114,10 @@ public final class Judge {
 
   private void delivered(Event event) {
     transfer(event);
+    if (event.hop() == Hop.OFFER) {
+      withdrawals.weigh(event);
+      return;
+    }
     stalls.moved(event);
     int truth = event.truth() | (KEYED.contains(event.hop()) ? written(event) : 0);
     labelled(event, truth);
@@ -189,6 +198,11 @@ public final class Judge {
 
   private void blocked(Event event) {
     transfer(event);
+    if (event.hop() == Hop.OFFER) {
+      withdrawals.weigh(event);
+      audited("BLOCK", event, event.truth());
+      return;
+    }
     Evidence.Write record = event.hop() == Hop.TOPIC ? evidence.records.get(event.id()) : null;
     int truth = record == null ? event.truth() : record.truth();
     // These do not learn what was kept from them, nor does one whose record's producer died.
@@ -261,8 +275,10 @@ public final class Judge {
       long version = Long.parseLong(change.note());
       verdict.require(version > last, Promise.FENCE, () -> "a version was used again: " + change);
       last = version;
+      String yaml = new Rules(change.truth()).yaml();
       verdict.require(
-          Rules.hash(new Rules(change.truth()).yaml()).equals(evidence.history.get(version))
+          Stream.of(yaml, Offer.addTo(yaml))
+                  .anyMatch(text -> Rules.hash(text).equals(evidence.history.get(version)))
               || (restores.mayHaveLost(change) && !evidence.history.containsKey(version)),
           Promise.HISTORY_IS_KEPT,
           () -> "the history lacks the text of " + change);
@@ -278,6 +294,7 @@ public final class Judge {
         evidence.faults("UPGRADE").isEmpty() || verdict.count("upgrades completed") > 0,
         Promise.RUN_IS_SOUND,
         () -> "the upgrade did not reach its last step");
+    withdrawals.conclude();
     stalls.report(verdict);
     if (run.note().equals("BLACKOUTS")) {
       evidence.faults("STOP").forEach(this::rejoined);

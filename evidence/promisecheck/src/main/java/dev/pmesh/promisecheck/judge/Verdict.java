@@ -14,6 +14,7 @@ public final class Verdict {
   public enum Promise {
     CHECKED_DELIVERY,
     FENCE,
+    WITHDRAWALS_ARE_FENCED,
     LABELS_NEVER_WEAKEN,
     FULL_AUDIT,
     STRANGERS_GET_NOTHING,

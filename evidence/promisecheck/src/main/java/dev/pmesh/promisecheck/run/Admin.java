@@ -3,6 +3,7 @@ package dev.pmesh.promisecheck.run;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
 import dev.pmesh.promisecheck.history.Event.Kind;
+import dev.pmesh.promisecheck.history.Offer;
 import dev.pmesh.promisecheck.history.Payload;
 import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.admin.AdminClient;
@@ -74,7 +75,8 @@ final class Admin implements AutoCloseable {
   }
 
   private void commit(int next, boolean resume) throws InterruptedException {
-    String yaml = new Rules(next).yaml();
+    String rules = new Rules(next).yaml();
+    String yaml = machine.options.consent ? Offer.addTo(rules) : rules;
     boolean loosens = (bans & ~next) != 0;
     Payload change = new Payload(++changes, next, Event.now());
     machine.recorder.add(Kind.PROPOSED, Hop.NONE, "policy", change, change.sent(), "");

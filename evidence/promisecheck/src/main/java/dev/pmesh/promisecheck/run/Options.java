@@ -78,6 +78,11 @@ public final class Options {
       description = "An earlier build's jars and clients, on which every process starts.")
   @Nullable Path upgradeFrom;
 
+  @Option(
+      names = "--consent",
+      description = "Adds members who withdraw and grant consent all the time.")
+  boolean consent;
+
   @Option(names = "--faketime", description = "The library that steps wall clocks.")
   Path faketime = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketime.so.1");
 

@@ -16,6 +16,7 @@ import dev.pmesh.promisecheck.client.Site;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
 import dev.pmesh.promisecheck.history.Event.Kind;
+import dev.pmesh.promisecheck.history.Offer;
 import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -170,6 +171,10 @@ public final class Run {
       if (options.faults == Options.Faults.UPKEEP) {
         spawn("upkeep", () -> new Upkeep(machine).perform(start, loadEnds));
       }
+      for (int group = 0; options.consent && group < Choosers.GROUPS; group++) {
+        Choosers members = new Choosers(machine, group);
+        spawn("members", () -> members.keepChoosing(loadEnds));
+      }
       if (options.faults.overlap()) {
         admin.banAllBehindFrozenWardens(start);
       }
@@ -277,6 +282,7 @@ public final class Run {
       if (options.faults == Options.Faults.CLOCKS) {
         flags.add(WallClock.steadyRecords());
       }
+      flags.add("-D" + Offer.PROPERTY + "=" + options.consent);
       Launch launch =
           Jvm.launch(name, options.logs().resolve(name), 384, flags, main.getName(), arguments);
       launch = machine.upgrade.first(name, launch);
@@ -293,6 +299,9 @@ public final class Run {
     watch(Hop.FILE, Rules.LOG, options.records().resolve(ServiceMain.SINK_FILE));
     watch(Hop.LOGGER, Rules.LOG, options.records().resolve(ServiceMain.LOG_FILE));
     watch(Hop.EXPORT, Rules.FILES, options.records().resolve(ServiceMain.EXPORT_FILE));
+    if (options.consent) {
+      watch(Hop.OFFER, Offer.SINK, options.records().resolve(Offer.FILE));
+    }
     watch(Hop.CONSOLE, Rules.CONSOLE, console);
   }
 

@@ -8,6 +8,7 @@ import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.promisecheck.client.Shelf;
+import dev.pmesh.promisecheck.history.Offer;
 import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.tls.Credentials;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ final class Stores {
       brokers.awaitReady(3, Duration.ofMinutes(3));
       brokers.createTopics(
           Map.of(Rules.TOPIC, 6, Rules.ORDERS, 2, Rules.DIGESTS, 2, Rules.CHANGELOG, 2));
-      brokers.createTopics(Map.of(Rules.FAULTY, 1, Rules.LETTERS, 1));
+      brokers.createTopics(Map.of(Rules.FAULTY, 1, Rules.LETTERS, 1, Offer.TOPIC, 1));
       brokers.createCompactedTopics(Map.of(Rules.FAITHS, 1));
       // Not Brokers.keepForEver, which an earlier build lacks.
       var log = new ConfigResource(ConfigResource.Type.TOPIC, Rules.CHANGELOG);
@@ -64,6 +65,7 @@ final class Stores {
       create(statement, Rules.TABLE, "body text");
       create(statement, Rules.BULK, "truth int, creed int");
       create(statement, Rules.PAIRS, "truth int");
+      create(statement, Offer.TABLE, "visit bigint");
       create(statement, Rules.SUMS, "n int");
       for (Shelf shelf : Shelf.values()) {
         create(statement, shelf.toString(), "slot int, truth int");
@@ -80,6 +82,6 @@ final class Stores {
   }
 
   private static Policy firstPolicy() {
-    return Policy.EMPTY.next(new Rules(0).yaml());
+    return Policy.EMPTY.next(Offer.addPlacesTo(new Rules(0).yaml()));
   }
 }

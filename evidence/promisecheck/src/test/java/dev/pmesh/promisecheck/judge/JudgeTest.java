@@ -41,6 +41,17 @@ class JudgeTest {
     assertThat(broken(delivery(ADS, TOPIC0, TOPIC0, 201))).containsExactly(Promise.FENCE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 199, true", "7, 201, false", "8, 201, true"})
+  void anOfferFitsItsMembersChoices(long member, long at, boolean fits) throws IOException {
+    assertThat(
+            broken(
+                new Event(Kind.CHOSE, Hop.OFFER, "offers", 7, 0, 0, 100, 200, "withdraw"),
+                new Event(Kind.AUDITED, Hop.NONE, "member:7", 1, 0, 0, 0, 0, "CONSENT a"),
+                new Event(Kind.DELIVERED, Hop.OFFER, "offers", member, BASIC, BASIC, at, at, "")))
+        .isEqualTo(fits ? Set.of() : Set.of(Promise.WITHDRAWALS_ARE_FENCED));
+  }
+
   @Test
   void aDroppedLabelIsBothWeakerAndALeak() throws IOException {
     assertThat(broken(delivery(ADS, FAITH, 0, 50)))
