@@ -76,9 +76,11 @@ class MembersRecordsTest extends KafkaScenario {
             .startBatches(
                 30,
                 Duration.ofHours(1),
-                batch ->
-                    batch.forEach(
-                        one -> out.send(new ProducerRecord<>(ads, one.key(), one.value())))));
+                batch -> {
+                  for (var one : batch) {
+                    var unused = out.send(new ProducerRecord<>(ads, one.key(), one.value()));
+                  }
+                }));
 
     closing(consumer("ads", ads).start(record -> seen.add(record.value())));
     until(() -> seen.contains("29"));
