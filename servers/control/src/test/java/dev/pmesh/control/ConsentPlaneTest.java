@@ -17,7 +17,9 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.FenceProgress;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -78,6 +80,8 @@ class ConsentPlaneTest extends FenceFaults {
   @Test
   void aRestoreTakesTheChoicesSinceItsBackupFromTheAudit() throws Exception {
     try (Plane plane = new Plane(dir, 3, SHORT_TERM)) {
+      plane.admin.apply(Policies.LOOSE);
+      var early = Files.write(dir.resolve("early"), plane.admin.backup().toByteArray());
       plane.admin.apply(CONSENTING);
       Enforcer running = plane.enforcer("ranker");
       ConsentClient consent = plane.admin.consent();
@@ -85,14 +89,10 @@ class ConsentPlaneTest extends FenceFaults {
           LongStream.range(8, 3_000).mapToObj(id -> Choice.withdraw("" + id, "ads")).toList());
       var backup = Files.write(dir.resolve("backup"), plane.admin.backup().toByteArray());
       consent.apply(List.of(Choice.grant(MEMBER, "ads"), Choice.grant("8", "ads")));
-      assertThat(plane.admin.apply(CONSENTING).getVersion()).isEqualTo(2);
+      assertThat(plane.admin.apply(CONSENTING).getVersion()).isEqualTo(3);
       consent.apply(List.of(WITHDRAW.get(0), Choice.erase("3000")));
-      for (String root : plane.roots) {
-        plane.node(root).kill();
-        Plane.wipe(plane.folder(root).resolve("root"));
-      }
 
-      Restores.startFrom(plane, List.of("--restore", backup.toString()));
+      restore(plane, backup);
       assertThatThrownBy(() -> consent.commit(WITHDRAW)).hasMessageContaining("--resume");
       Restores.resume(plane, CONSENTING);
 
@@ -110,6 +110,19 @@ class ConsentPlaneTest extends FenceFaults {
       assertThat(shown.getHistoryList())
           .map(step -> step.getChoice().getAction() + " by " + step.getBy())
           .containsExactly("GRANT by admin:admin", "WITHDRAW by admin:admin");
+
+      restore(plane, early);
+      Restores.resume(plane, Policies.LOOSE);
+      plane.admin.apply(CONSENTING);
+      assertThat(consent.inForce().consent().screenFor(List.of("ads")).exceptions()).hasSize(2_993);
     }
+  }
+
+  private static void restore(Plane plane, Path backup) throws IOException {
+    for (String root : plane.roots) {
+      plane.node(root).kill();
+      Plane.wipe(plane.folder(root).resolve("root"));
+    }
+    Restores.startFrom(plane, List.of("--restore", backup.toString()));
   }
 }

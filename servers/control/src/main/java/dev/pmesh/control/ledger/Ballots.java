@@ -55,13 +55,11 @@ final class Ballots {
     return inForce.edition();
   }
 
-  /** Gives the edition that has the choices. Recovered ones wait for the resume's. */
+  /** Gives the edition that has the choices. Suspended roots keep them for the resume's. */
   long cast(ChoiceBatch batch, boolean suspended) {
     if (batch.getRecovered()) {
-      if (suspended) {
-        count(batch.getChoicesList());
-      }
-      return inForce.edition();
+      count(batch.getChoicesList());
+      return suspended ? inForce.edition() : publish(inForce);
     }
     if (suspended) {
       throw Seeds.suspended();

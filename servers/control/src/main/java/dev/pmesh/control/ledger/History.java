@@ -76,7 +76,8 @@ public record History(List<NewVersion> versions) {
     return versions.stream().anyMatch(next -> next.getReplaces() == version && followsAHole(next));
   }
 
-  private static boolean followsAHole(NewVersion version) {
+  /** Whether it is that of a resume. */
+  public static boolean followsAHole(NewVersion version) {
     return version.getInfo().getVersion() != version.getReplaces() + 1;
   }
 

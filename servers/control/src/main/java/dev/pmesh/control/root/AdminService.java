@@ -193,7 +193,8 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     Ledger ledger = consensus.local().orElse(null);
     return ledger == null
             || ledger.view().suspended()
-            || (ledger.consentMillis() == 0 && !ledger.view().directory().hasRevoked())
+            || (ledger.inForce().edition() == ledger.view().policy().version()
+                && !ledger.view().directory().hasRevoked())
         ? LongUnaryOperator.identity()
         : ledger.history()::versionAt;
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.Search;
+import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
@@ -37,13 +38,17 @@ final class ConsentRecovery {
   }
 
   /**
-   * Call it before a resume with this policy. Gives notes for the admin.
+   * Call it before a policy is committed. It is due at a resume, or else once a policy uses consent
+   * again. Gives notes for the admin.
    *
    * @throws IOException if part of the audit does not answer
    */
   synchronized List<String> recover(Ledger ledger, Policy next) throws IOException {
-    if (next.rules().consent().names().isEmpty()
-        && ledger.view().policy().rules().consent().names().isEmpty()) {
+    boolean used = ledger.inForce().consent().isUsed();
+    boolean wanted = !next.rules().consent().names().isEmpty();
+    if (!(ledger.view().suspended()
+        ? (used || wanted)
+        : (wanted && !used && ledger.history().hasHoles()))) {
       return List.of();
     }
     long restored = ledger.view().directory().getRestored();
@@ -68,6 +73,8 @@ final class ConsentRecovery {
   private List<StampedChoice> recorded(Ledger ledger) throws IOException {
     var commits =
         ledger.history().versions().stream()
+            .takeWhile(
+                version -> ledger.inForce().consent().isUsed() || !History.followsAHole(version))
             .mapToLong(version -> version.getInfo().getCommittedMillis())
             .summaryStatistics();
     long known = Math.max(commits.getMax(), ledger.consentMillis());

@@ -106,7 +106,7 @@ final class PolicyDesk {
         .setComment(request.getComment())
         .addAllApprovedBy(approvers)
         .addAllWaivers(ledger.waivers(digest));
-    List<String> recovered = view.suspended() ? recovery.recover(ledger, next) : List.of();
+    List<String> recovered = recovery.recover(ledger, next);
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
     reply.addAllNotes(recovered);
