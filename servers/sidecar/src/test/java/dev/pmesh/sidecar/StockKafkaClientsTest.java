@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.kafka.GuardedConsumer;
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.audit.Tally;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -133,6 +138,16 @@ class StockKafkaClientsTest extends Scenario {
                 .lines())
         .containsExactly("1 open", "3 town", "4 birth");
     assertThat(mesh.audit().toString()).contains(topic + "-0@0", topic + "-0@2", topic + "-0@5");
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(mesh.tallies())
+                    .flatMap(Tally::flows)
+                    .anyMatch(
+                        flow ->
+                            flow.source().endsWith(topic)
+                                && flow.outcome() == FlowCount.Outcome.ALLOWED));
   }
 
   @Test
@@ -182,6 +197,37 @@ class StockKafkaClientsTest extends Scenario {
             out);
     assertThat(model.lines()).containsExactly("sent", "abort: True", "sent", "second");
     assertThat(read(out, 1)).containsExactly("second [religion]");
+  }
+
+  @Test
+  void aRecordWithARequestsTokenHasThatRequestsLabel() throws Exception {
+    String out = broker.topic("out");
+    Sidecar sidecar = rig.sidecar(mesh, "scorer");
+    broker.behind(sidecar);
+    String script =
+        """
+        producer = Producer(brokers)
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                token = {} if self.path == '/bare' else {'pmesh-token': self.headers['Pmesh-Token']}
+                send(producer, sys.argv[1], self.path, headers=token)
+                self.send_response(200)
+                self.end_headers()
+        server = http.server.HTTPServer(('127.0.0.1', 0), Handler)
+        print(server.server_port)
+        server.serve_forever()
+        """;
+    int port =
+        rig.python(sidecar.environment(), "confluent_kafka, http.server", CLIENTS + script, out)
+            .port();
+    URI uri = URI.create("https://127.0.0.1:" + sidecar.serveHttp(Rig.ANY_PORT, port));
+    MeshHttpClient client = MeshHttpClient.newBuilder(gateway).service("scorer", uri).build();
+    for (String path : List.of("/faith", "/rain", "/bare")) {
+      request(
+          path.equals("/faith") ? "faith" : "open",
+          () -> Rig.post(client, uri.resolve(path), HttpRequest.BodyPublishers.noBody()));
+    }
+    assertThat(read(out, 3)).containsExactly("/faith [religion]", "/rain []", "/bare [religion]");
   }
 
   @Test

@@ -255,7 +255,8 @@ final class Fetch {
     List<ConsumerRecord<byte[], byte[]>> kept = new ArrayList<>();
     for (int i = 0; i < part.records.size(); i++) {
       Screened each = part.records.get(i);
-      FlowException outcome = each.denial == null ? null : each.denial.await();
+      Denial denial = each.denial == null && !each.stops ? check(each) : each.denial;
+      FlowException outcome = denial == null ? null : denial.await();
       if (each.stops || outcome instanceof RefusedException) {
         report(each, outcome);
         if (i > 0) {
@@ -271,6 +272,13 @@ final class Fetch {
     }
     out.write(Batches.thinned(part.batch, kept, part.lastOffset));
     return true;
+  }
+
+  /** A screening counts no flow, and the search for a source's earlier copies goes by those. */
+  private @Nullable Denial check(Screened permitted) {
+    String source = proxy.guard.topic(permitted.record.topic()).qualified;
+    return gate.tryCheck(
+        permitted.label, gate.self(), source, LabelReader.reference(permitted.record));
   }
 
   private void report(Screened waiting, @Nullable FlowException outcome) {
