@@ -20,6 +20,9 @@ public final class Consent {
   /** The {@link #subject} of a store that holds no member's data. */
   public static final String NONE = "none";
 
+  /** How the {@link Destination#rule} of each block for consent starts. */
+  public static final String RULE = "consent/";
+
   private static final String HEADER = "header:";
 
   /** Of a policy that is not in force, and so has no choices to go by. */

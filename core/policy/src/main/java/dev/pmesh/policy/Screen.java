@@ -88,14 +88,14 @@ public final class Screen {
     for (int purpose : needed) {
       Consent.Asked asked = consent.asked.get(purpose);
       if (subjects.named != null && !Consent.admitsAll(now.rolls[purpose], subjects.named)) {
-        return "consent/" + asked.purpose();
+        return Consent.RULE + asked.purpose();
       }
       if (subjects.crowd && !subjects.isScreenedFor(asked.tag())) {
-        return asked.purpose() + " needs consent, and the data's members are unknown or unscreened";
+        return Consent.RULE + asked.purpose() + ": the data's members are unknown or unscreened";
       }
       if (subjects.crowd
           && Consent.nowSeconds() - subjects.sinceSeconds >= asked.rule().maxAgeSeconds()) {
-        return asked.purpose() + " needs consent, and the aggregate is past its max_age";
+        return Consent.RULE + asked.purpose() + ": the aggregate is past its max_age";
       }
     }
     return null;

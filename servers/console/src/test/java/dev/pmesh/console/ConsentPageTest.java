@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.ObservedReport;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class ConsentPageTest extends InBrowser {
   private static final String MEMBER = "<b>ada</b>";
 
+  private static final String CONSENTING =
+      LiveMesh.POLICY + "consent: {ads: opt_out}\nsubjects: {'warehouse_*': id}\n";
+
   @Test
   void anAdminWithdrawsOverHttpAndAnAuditorSeesTheMembersChoices() throws Exception {
-    mesh.admin.apply(LiveMesh.POLICY + "consent: {ads: opt_out}\nsubjects: {'warehouse_*': id}\n");
+    mesh.admin.apply(CONSENTING);
     Gate gate = mesh.gateway.gate();
     eventually(
         () -> {
@@ -46,6 +51,15 @@ class ConsentPageTest extends InBrowser {
                     "ads",
                     "not allowed",
                     "gateway"));
+
+    String observing = CONSENTING.replace("ads: {kind", "ads: {observe: true, kind");
+    applyApproved(observing);
+    eventually(() -> gate.check(mesh.gateway.label("city"), gate.target("ads"), "gateway", ""));
+    eventually(
+        () ->
+            assertThat(mesh.admin.observed(Instant.EPOCH, null).getFindingsList())
+                .map(ObservedReport.Finding::getReason)
+                .containsExactly("consent/ads: the data's members are unknown or unscreened"));
   }
 
   private int withdraw(Role role, String purpose) throws Exception {

@@ -5,6 +5,7 @@ import static dev.pmesh.console.LiveMesh.POLICY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,5 +74,13 @@ abstract class InBrowser {
 
   String text(String selector) {
     return one(selector).getText();
+  }
+
+  void applyApproved(String policy) throws Exception {
+    for (String owner : List.of("privacy", "geo")) {
+      mesh.keep(new AdminClient(mesh.credentials(Role.OWNER, owner), mesh.addresses()))
+          .approve(policy);
+    }
+    mesh.admin.apply(policy);
   }
 }

@@ -63,12 +63,4 @@ class ObservedPageTest extends InBrowser {
         .flatMap(origin -> origin.getThroughList().stream())
         .toList();
   }
-
-  private void applyApproved(String policy) throws Exception {
-    for (String owner : List.of("privacy", "geo")) {
-      mesh.keep(new AdminClient(mesh.credentials(Role.OWNER, owner), mesh.addresses()))
-          .approve(policy);
-    }
-    mesh.admin.apply(policy);
-  }
 }

@@ -3,6 +3,7 @@ package dev.pmesh.audit.report;
 import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.audit.query.AuditRecord;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Cure;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
@@ -44,6 +45,7 @@ final class Finding {
     }
     return to.observes()
         && (!event.canBeNamedBy(policy)
+            || (isOfConsent(event) && !policy.rules().consent().names().isEmpty())
             || to.check(requireNonNull(event.label())) != Verdict.ALLOW);
   }
 
@@ -52,6 +54,11 @@ final class Finding {
     return !to.known() || event.rule().equals(Destination.CARRIER_RULE)
         ? to.asExitOf(policy.destination(event.source()))
         : to;
+  }
+
+  /** A record names no member, so such a flow cannot be judged again. */
+  private static boolean isOfConsent(AuditEvent event) {
+    return event.rule().startsWith(Consent.RULE);
   }
 
   private static boolean lacksSource(AuditEvent event) {
@@ -104,6 +111,12 @@ final class Finding {
             .setAuditId(last.id().toString())
             .setLastMillis(last.time().toEpochMilli())
             .setReason(event.rule());
+    if (isOfConsent(event)) {
+      return finding
+          .setAdvice(
+              "Only members who consent would pass. If they are unknown, list where the data comes from under 'subjects'.")
+          .build();
+    }
     if (!event.isUntraced() && !labels.isEmpty()) {
       explain(destination(event, policy), finding);
     }
