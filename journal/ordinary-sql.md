@@ -30,6 +30,7 @@ Putting the label on the key's tombstone races with a writer who waits for the r
 It names only built-in functions, or dropping the schema `pmesh` would drop the user's triggers.
 
 **The two-world test found a leak** in its first 24 seeds with these forms: a `MERGE`'s count lacked the label of what a trigger read before it skipped the row.
+After the fix, 39 seeds with 53,741 statements found nothing. They answer 30% of the statements of ads, where the other seeds must reach 35%, so the command still reports shortfalls for them. Whole tables close sooner, which is the price of the rule.
 
 ## Result
 
@@ -40,5 +41,7 @@ Each schema was loaded into PostgreSQL 18 and enrolled, and `UnusableTables` was
 | Before | 265 (87%) |
 | With no `pure_functions` | 294 (96%) |
 | With the three that enrolment names for crates.io | 305 (99.7%) |
+
+That is the analysis. Writes were run only on crates.io, where five tables with triggers, and a cascade through them, gave what was expected.
 
 The last has a trigger with `NOTIFY`, whose listeners nothing checks. One more table has a column of `ltree`, which no statement can name.

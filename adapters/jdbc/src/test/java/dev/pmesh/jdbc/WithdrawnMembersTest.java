@@ -47,6 +47,9 @@ class WithdrawnMembersTest extends OnDatabase {
     assertRows(NAMES + " LIMIT 1", "Bo");
     assertRows("SELECT count(*) FROM towns", "2");
     assertRows("SELECT *, 7 FROM towns ORDER BY 1", "Bo|Rome|7", "Cy|Oslo|7");
+    assertRows(
+        "WITH t AS (SELECT name FROM members) SELECT * FROM t a, t b WHERE a.name < b.name",
+        "Bo|Cy");
     assertRows("SELECT t::text FROM towns t ORDER BY 1", "(Bo,Rome)", "(Cy,Oslo)");
     assertRows("SELECT name FROM members WHERE id IN (1, 2)", "Bo");
     assertRows("SELECT name FROM members WHERE id = ANY ('{1,3}') FOR UPDATE", "Cy");
@@ -83,7 +86,8 @@ class WithdrawnMembersTest extends OnDatabase {
     site.admin("INSERT INTO members (id, name) SELECT n, n FROM generate_series(4, 5004) n");
     Connection ads = site.connection("ads");
     ads.setAutoCommit(false);
-    String nested = "SELECT * FROM (SELECT name FROM towns) q ORDER BY length(name), name";
+    String nested =
+        "WITH t AS (SELECT name FROM towns) SELECT * FROM (SELECT * FROM t) q ORDER BY length(name), name";
     for (int fetchSize : List.of(0, 2, 3)) {
       site.mesh.grant(3, "ads");
       try (Scope zone = site.enter("ads");

@@ -235,7 +235,8 @@ final class From {
     Scope.CommonTable common = name.parts().size() == 1 ? outer.commonTable(name.last()) : null;
     if (common != null) {
       trace.omissions.add(common.feed());
-      return Input.derived(alias, Queries.renamed(common.columns(), given));
+      Input rows = Input.derived(alias, Queries.renamed(common.columns(), given));
+      return trace.lineage.use(common.feed(), rows, outline, name.span().from());
     }
     if (written == null) {
       outline

@@ -6,8 +6,10 @@ import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
@@ -21,6 +23,9 @@ final class Lineage {
   static final int IN_SAME_TEXT = -1;
 
   private final IdentityHashMap<Input, Inner> inner = new IdentityHashMap<>();
+
+  private final Map<Omissions.Feed, Select> unused = new HashMap<>();
+  private final Map<Omissions.Feed, Input> firstUses = new HashMap<>();
 
   private record Inner(Select select, Outline outline, int name) {}
 
@@ -41,11 +46,34 @@ final class Lineage {
    * @param name the token that names a view
    */
   Input note(Input item, SqlNode query, Queries binder, int name) {
+    if (isUngrouped(query)) {
+      note(item, new Inner(Objects.requireNonNull(binder.lastSelect), binder.outline, name));
+    }
+    return item;
+  }
+
+  private void note(Input item, Inner query) {
     // Only a star that is left as it is reaches namesakes, and that would show the column.
-    boolean distinct =
-        item.fields().stream().map(Field::name).distinct().count() == item.fields().size();
-    if (distinct && isUngrouped(query)) {
-      inner.put(item, new Inner(Objects.requireNonNull(binder.lastSelect), binder.outline, name));
+    if (item.fields().stream().map(Field::name).distinct().count() == item.fields().size()) {
+      inner.put(item, query);
+    }
+  }
+
+  /** Call once a query of WITH has been bound. */
+  void define(Omissions.Feed common, SqlNode query, Queries binder) {
+    if (isUngrouped(query) && !firstUses.containsKey(common)) {
+      unused.put(common, Objects.requireNonNull(binder.lastSelect));
+    }
+  }
+
+  /** Call for each use of that. With two, the column's name would be ambiguous. */
+  Input use(Omissions.Feed common, Input item, Outline outline, int name) {
+    Input first = firstUses.putIfAbsent(common, item);
+    Select query = unused.remove(common);
+    if (first != null) {
+      forget(first);
+    } else if (query != null) {
+      note(item, new Inner(query, outline, name));
     }
     return item;
   }

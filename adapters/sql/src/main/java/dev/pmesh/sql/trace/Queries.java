@@ -95,7 +95,9 @@ final class Queries {
           recursive && item.query.isA(SET_OPERATIONS)
               ? setOperation(item.query, scope, name(item.name), given)
               : bind(item.query, scope);
-      trace.omissions.define(scope.define(name(item.name), renamed(columns, given)).feed(), start);
+      Omissions.Feed feed = scope.define(name(item.name), renamed(columns, given)).feed();
+      trace.omissions.define(feed, start);
+      trace.lineage.define(feed, item.query, this);
     }
     return scope;
   }
