@@ -6,3 +6,25 @@ At 40,000 requests a second, a tenth of the fleet [failed](a-tenth-with-pipeline
 Calls now avoid slow instances, upserts share commits, and emits have a shorter path. One machine has neither that network's cost for a packet nor such neighbours.
 
 So: does a tenth now hold 40,000 on about 200 cores, and what does an emit wait for there?
+
+## The first run
+
+At cd6c0c75, on 198 cores: three control nodes of 3, three brokers of 5, three shards with a primary of 8 and two standbys of 5, and 15 machines of services with 8.
+
+| Requests a second, in this order | 40,000 | 46,000 | 52,000 | 40,000 |
+| --- | --- | --- | --- | --- |
+| Seconds | 62 | 18 | 14 | 22 |
+| Completed | 99.05% | 99.74% | 99.19% | 99.99% |
+| Median; p99, ms | 91; 835 | 109; 347 | 114; 573 | 67; 205 |
+| An emit's median, ms | 39 | 48 | 49 | 29 |
+
+It did not hold, and no promise was broken. The rate no longer collapses above the goal.
+
+- **Nearly all of the first step's loss fell in three seconds,** while the host withheld 47% of a broker's machine. No write was held longer than 0.55 s. It was the gateways' admission that made 23,000 refusals of that.
+  I first suspected standbys that had just removed 478 files of their log. They did so five times, and only that once did a loss follow.
+- **An emit is one and a half times the broker's hold and a round trip,** since a producer has one request in flight. The hold is two rounds of the slowest follower. Five cores were too few for a broker.
+- A machine's share was 205 KB, where it had been 1.3 MB, now that the first machine gathers the findings.
+
+## The second question
+
+Admission now refuses nothing for a store's hiccup, and the services' barriers cost less. With that, and brokers of 7 cores, does 40,000 hold?
