@@ -28,3 +28,13 @@ It did not hold, and no promise was broken. The rate no longer collapses above t
 ## The second question
 
 Admission now refuses nothing for a store's hiccup, and the services' barriers cost less. With that, and brokers of 7 cores, does 40,000 hold?
+
+## The second run
+
+At 84bef7b5, on 198 cores again: brokers have 7 and standbys 4. A level 40,000 held for 124 s: 99.98% completed, with a p99 of 248 ms. That is narrow. The first minute alone had 274 ms, as services were still compiling,
+and the second 214 with no failure. The host withheld 39% of one machine of services throughout. An emit took 24 ms. No promise was broken, and the largest share was 171 KB.
+
+## The third question
+
+Only a larger fleet can show what grows with it. Topics are now spread over all queues, so that each queue should see a tenth's producers. Backends, calls' connections and the control plane's work may still grow.
+Do three tenths hold 120,000 on 600 cores, and what do the loss of the roots' leader, a broker and a primary cost at that rate?
