@@ -14,6 +14,7 @@ import java.util.Objects;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
 
 /**
  * Finds the scans of which each result row has one row at most, through views and subqueries in
@@ -35,7 +36,7 @@ final class Lineage {
   /** Whether it is one SELECT with no groups. Its outline tells of aggregates. */
   static boolean isUngrouped(SqlNode query) {
     SqlNode body = query instanceof SqlOrderBy ordered ? ordered.query : query;
-    return body instanceof SqlSelect select
+    return (body instanceof SqlWith with ? with.body : body) instanceof SqlSelect select
         && select.getGroup() == null
         && select.getHaving() == null;
   }
