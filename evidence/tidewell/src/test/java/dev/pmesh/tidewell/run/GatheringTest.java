@@ -8,6 +8,7 @@ import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -24,7 +25,7 @@ class GatheringTest {
   void pickAPort(@TempDir Path dir) {
     gathering =
         new Gathering(
-            new InetSocketAddress("127.0.0.1", Ports.free()),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.free()),
             Authority.open(dir.resolve("ca"))
                 .issue(new Identity(Role.OPERATOR, "operator"), dir.resolve("operator")));
   }
