@@ -49,3 +49,34 @@ To commit only over an unchanged edition would also do, but three busy roots wou
 ## The sets
 
 A Roaring bitmap copies 8 KB for each change if readers must see no change in place. The sets here are a two-level table of small leaves, each a bitmap or a sorted list, and a change copies 1 KB and one leaf.
+With 2,048 branches of 32 leaves, 250 changes allocated 73 KB in place of 191, but took the same 30 to 100 µs, so that was dropped.
+Leaves were first sent as they lie in memory: about 6 MB for 600,000 withdrawals. On an overloaded machine, 600 enforcers then took 92 s to start, and never caught up. As steps in LEB128 they take 1.3 MB.
+Each thread that waited for a fence also held one of a root's, which a stall of 93 s would have turned into tens of thousands. Threads now take turns, in the client and at the root.
+
+## Figures
+
+Single runs on 12 cores of a busy machine. `policy.ConsentFootprint` has 60 million members and two purposes, and times the making of a random member's label together with its check:
+
+| Ids | Have chosen for both | Memory | Label and check |
+| --- | --- | --- | --- |
+| Integers | 1% | 7.5 and 13.0 MB in two runs, with different collectors | 385 to 612 ns |
+| Integers | 50% | 19.2 MB | 268 to 311 ns |
+| Texts | 1% | 13.3 MB | 391 to 521 ns |
+| Texts | 5% | 51.7 MB | 819 to 988 ns |
+
+So texts and UUIDs pass 64 MB at about 7 million choices. A filter would be smaller, but would block members who never withdrew.
+
+`control.ConsentBenchmark --enforcers 300 --seconds 15` imports 600,000 withdrawals in 13 s, and then makes 1,000 a second, each a call of its own:
+
+| Round | Acknowledged: median; p99 | Cores: roots; wardens; all enforcers |
+| --- | --- | --- |
+| 1, with cold compilers | 10.3; 13.2 s | 1.8; 1.6; 6.8 |
+| 2 | 344; 568 ms | 1.5; 1.9; 3.4 |
+| 3 | 283; 477 ms | 1.3; 1.6; 2.6 |
+
+That is at most 2 ms of an enforcer for each edition, and still falling. Applying the changes is under 0.1 ms of it. A pace of 250 ms leaves most of the second for the fence; no other was tried.
+Neither 1,800 enforcers nor the main job's share of CPU has been measured.
+
+`workloads/consent.json` ran once at 150 requests a second, on a machine so loaded that 42% of them completed. 12,010 members withdrew from two purposes through eight faults. None of 10,106 deliveries
+of a member's data came after her acknowledgement, and no event was lost. 643 blocks were for consent, and none of an aggregate, since its consumers leave her out first. Four blocks were needless, all after the database's restore.
+The promise check with `--consent --faults restores` had 14,536 choices, 3,315 deliveries and 2,574 blocks, and no violation.
