@@ -133,6 +133,7 @@ final class Backing {
   }
 
   /** Tells {@link PlainObjects} of its classes, the commonest first. */
+  @SuppressWarnings("UnnecessaryStringBuilder") // It is there for its class.
   static void listThePlain() {
     List<Object> samples =
         List.of(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.weaver.authors.Treatment;
+import dev.pmesh.weaver.marks.MarkTable;
 import dev.pmesh.weaver.runtime.LoadedConstants;
 import dev.pmesh.weaver.runtime.QuickCompiler;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -44,6 +45,7 @@ public final class HeapBarriers implements Weaving {
   public void install(Instrumentation instrumentation) throws ReflectiveOperationException {
     weave(instrumentation);
     Memory.LINKED.start();
+    MarkTable.searchOnlyIf(Memory.LINKED::isHashed);
   }
 
   /** Has code in no zone take its exemptions from this enforcer's policy. */

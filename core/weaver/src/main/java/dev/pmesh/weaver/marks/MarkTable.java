@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,14 @@ public final class MarkTable {
   private static final ConcurrentMap<Object, Mark> WEAK =
       new MapMaker().weakKeys().concurrencyLevel(32).makeMap();
 
+  private static volatile Predicate<Object> mayHaveAHash = any -> true;
+
   private MarkTable() {}
+
+  /** A search of the weak table gives its object a hash code, which one with a mark has already. */
+  public static void searchOnlyIf(Predicate<Object> isHashed) {
+    mayHaveAHash = isHashed;
+  }
 
   private static @Nullable VarHandle spareField(Class<?> type) {
     try {
@@ -54,7 +62,9 @@ public final class MarkTable {
     if (holder instanceof MarkedFuture<?> marked) {
       return marked.mark();
     }
-    return Profile.of(holder.getClass()).anyMarked ? WEAK.get(holder) : null;
+    return mayHaveAHash.test(holder) && Profile.of(holder.getClass()).anyMarked
+        ? WEAK.get(holder)
+        : null;
   }
 
   /** Gives the mark that the holder had already, if any. */

@@ -263,7 +263,7 @@ public final class Queues implements Weaving {
     @Advice.AssignReturned.ToArguments(@ToArgument(0))
     static @Nullable Collection<?> enter(
         @Advice.This Object queue, @Advice.Argument(0) @Nullable Collection<?> items) {
-      if (items == null || items == queue) {
+      if (items == null || items == queue || Call.isAClientsOwn(queue)) {
         return items;
       }
       Items read = new Items();
@@ -331,6 +331,9 @@ public final class Queues implements Weaving {
     @Advice.OnMethodExit(inline = false)
     @Advice.AssignReturned.ToReturned(typing = DYNAMIC)
     static @Nullable Object exit(@Advice.This Object queue, @Advice.Return @Nullable Object items) {
+      if (Call.isAClientsOwn(queue)) {
+        return items;
+      }
       Passage passage = new Passage(item -> take(queue, item));
       if (items instanceof Spliterator<?> parts) {
         return passage.of(parts);
