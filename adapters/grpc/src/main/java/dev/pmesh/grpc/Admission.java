@@ -3,6 +3,7 @@ package dev.pmesh.grpc;
 import com.google.common.base.Preconditions;
 import io.grpc.Context;
 import io.grpc.Deadline;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -70,19 +71,36 @@ public final class Admission implements ServerInterceptor {
       call.close(REFUSAL, trailers);
       return new ServerCall.Listener<>() {};
     }
+    Admitted<Q, R> admitted = new Admitted<>(call);
     try {
-      return holding(place, next.startCall(call, headers));
+      return holding(place, admitted, next.startCall(admitted, headers));
     } catch (RuntimeException | Error e) {
       room.leave(place, false, System.nanoTime());
       throw e;
     }
   }
 
-  private <Q> ServerCall.Listener<Q> holding(Room.Place place, ServerCall.Listener<Q> listener) {
+  /** An error is no sign of room, however quick: a handler may just have seen that it is late. */
+  private static final class Admitted<Q, R> extends SimpleForwardingServerCall<Q, R> {
+    volatile boolean succeeded;
+
+    Admitted(ServerCall<Q, R> call) {
+      super(call);
+    }
+
+    @Override
+    public void close(Status status, Metadata trailers) {
+      succeeded = status.isOk();
+      super.close(status, trailers);
+    }
+  }
+
+  private <Q> ServerCall.Listener<Q> holding(
+      Room.Place place, Admitted<?, ?> call, ServerCall.Listener<Q> listener) {
     return new SimpleForwardingServerCallListener<>(listener) {
       @Override
       public void onComplete() {
-        room.leave(place, true, System.nanoTime());
+        room.leave(place, call.succeeded, System.nanoTime());
         super.onComplete();
       }
 

@@ -119,6 +119,10 @@ final class Instance {
       if (counted) {
         open.decrementAndGet();
         time(sentNanos, status.isOk());
+        service.throttle.noteEnd(
+            method,
+            status.getCode() != Status.Code.RESOURCE_EXHAUSTED
+                && status.getCode() != Status.Code.DEADLINE_EXCEEDED);
       }
       super.streamClosed(status);
     }

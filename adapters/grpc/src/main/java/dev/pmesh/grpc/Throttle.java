@@ -26,11 +26,18 @@ final class Throttle implements ClientInterceptor {
 
   private static final long LATELY = MILLISECONDS.toNanos(1000);
   private static final double MEMORY = MILLISECONDS.toNanos(150);
+
+  /** A caller that wakes from a pause has learnt nothing in it, and has most to send. */
+  private static final long LONGEST_STEP = MILLISECONDS.toNanos(20);
+
   private static final double ALWAYS = 8;
 
   private final Map<String, Long> lastRefusals = new ConcurrentHashMap<>();
   private double asked;
+
+  /** The calls that got in. One that is still open counts as a half. */
   private double taken;
+
   private long lastAsked;
 
   @Override
@@ -74,17 +81,28 @@ final class Throttle implements ClientInterceptor {
   }
 
   private synchronized boolean count(long now, double draw) {
-    double kept = Math.exp(-Math.abs(now - lastAsked) / MEMORY);
+    double kept = Math.exp(-Math.min(LONGEST_STEP, Math.abs(now - lastAsked)) / MEMORY);
     lastAsked = now;
     asked = asked * kept + 1;
     taken *= kept;
     boolean sent = draw * asked < 2 * taken + ALWAYS;
-    taken += sent ? 1 : 0;
+    taken += sent ? 0.5 : 0;
     return sent;
   }
 
   synchronized void noteRefusal(String method, long now) {
+    if (lastRefusals.isEmpty()) {
+      asked = 0;
+      taken = 0;
+    }
     lastRefusals.put(method, now);
-    taken = Math.max(0, taken - 1);
+  }
+
+  void noteEnd(String method, boolean served) {
+    if (lastRefusals.containsKey(method)) {
+      synchronized (this) {
+        taken = Math.max(0, taken + (served ? 0.5 : -0.5));
+      }
+    }
   }
 }

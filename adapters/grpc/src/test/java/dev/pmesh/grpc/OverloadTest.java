@@ -64,11 +64,14 @@ class OverloadTest {
     if (place == null) {
       tally.refused[kind]++;
       ends.add(new End(now + 2 * MILLI, () -> throttle.noteRefusal("" + kind, now)));
+      ends.add(new End(now + 3 * MILLI, () -> throttle.noteEnd("" + kind, false)));
       return;
     }
     long took =
         random.nextDouble() < hanging[kind] ? SECOND : busyUntil - now + storeMillis * MILLI;
     ends.add(new End(now + Math.min(took, SECOND), () -> room.leave(place, took < SECOND, now)));
+    ends.add(
+        new End(now + Math.min(took, SECOND), () -> throttle.noteEnd("" + kind, took < SECOND)));
     tally.completed[kind] += took < SECOND ? 1 : 0;
     tally.slowest = Math.max(tally.slowest, took);
   }
@@ -92,6 +95,15 @@ class OverloadTest {
     offer(0.5, 5);
     busyUntil += 400 * MILLI;
     assertThat(offer(0.5, 5).refused).containsOnly(0);
+  }
+
+  @Test
+  void aCallerThatWakesFromAPauseStillHoldsBack() {
+    offer(0.5, 5);
+    offer(10, 10);
+    now += 300 * MILLI;
+    assertThat(random.doubles(3000).filter(draw -> throttle.lets("0", now, draw)).count())
+        .isLessThan(1000);
   }
 
   @Test

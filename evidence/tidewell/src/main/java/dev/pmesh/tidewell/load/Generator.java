@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Generator {
   private static final long PROMPT_MICROS = 250_000;
+  private static final long PUNCTUAL_MICROS = 200_000;
+  private static final long BEHIND_MICROS = 1_000_000;
   private static final long QUERY_DEADLINE_MICROS = RunClock.micros(10);
 
   /** Bounds memory when nothing answers. A request beyond it counts as refused. */
@@ -60,6 +62,7 @@ final class Generator {
   private final Map<String, Lines> entries = new HashMap<>();
   private final List<MethodDescriptor<byte[], byte[]>> methods;
   private final AtomicInteger open = new AtomicInteger();
+  private volatile long lastPunctual;
 
   Generator(Workload workload, Plan plan, Credentials credentials) {
     this.workload = workload;
@@ -132,8 +135,12 @@ final class Generator {
     long now = clock.micros();
     meter.time(second, Wait.GENERATOR_LAG, now - due);
     meter.count(second, flow instanceof Flow.Request ? Count.OFFERED : Count.QUERIES);
-    // If it sent all that has any time left, then once it was behind, nothing would have enough.
-    if (now - due >= (deadline - due) / 2 || open.get() >= MAX_OPEN) {
+    if (now - due < PUNCTUAL_MICROS / 2) {
+      lastPunctual = now;
+    }
+    // If it went on sending all that has any time left, nothing would have enough.
+    boolean behind = now - lastPunctual > BEHIND_MICROS && now - due > PUNCTUAL_MICROS;
+    if (now >= deadline || behind || open.get() >= MAX_OPEN) {
       if (flow instanceof Flow.Request) {
         meter.count(second, open.get() < MAX_OPEN ? Count.LATE : Count.REFUSED);
       }

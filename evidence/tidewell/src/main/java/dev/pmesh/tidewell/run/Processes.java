@@ -167,6 +167,10 @@ final class Processes {
                 ? List.of(
                     "-Xms24m", "-Xmn12m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1")
                 : List.of("-Xms256m", "-Xmn64m"));
+    if (main == GeneratorMain.class) {
+      // In an overload it makes ten times the garbage that any service does.
+      options.addAll(List.of("-Xms" + HEAP_MB + "m", "-Xmn256m"));
+    }
     // The agent weaves its barriers even with no enforcer, which would slow the other sides.
     if (layout.plan().options().side() == Side.GUARDED && main != GeneratorMain.class) {
       options.add(AgentJar.option());
