@@ -1,6 +1,10 @@
 package dev.pmesh.grpc;
 
 import com.google.common.base.Preconditions;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -15,17 +19,19 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the calls that a server has no time for, so that those which get in still meet their
  * deadlines. Give one to the {@code intercept} of a server's builder, guarded or not. The mesh's
- * channels take a refused instance's calls elsewhere, or fail them unsent.
+ * channels then prefer other instances. Give another to a caller's channels, where refusals cost
+ * least.
  *
  * <p>It keeps a service near its capacity under any overload. It is off by default, as a refusal
  * deep in a tree of calls wastes the work above it. Turn it on for the methods at which requests
  * enter. See journal/overload.md.
  */
-public final class Admission implements ServerInterceptor {
+public final class Admission implements ServerInterceptor, ClientInterceptor {
   static final Metadata.Key<String> FULL =
       Metadata.Key.of("pmesh-full", Metadata.ASCII_STRING_MARSHALLER);
   static final Status REFUSAL = Status.RESOURCE_EXHAUSTED.withDescription("too many requests");
@@ -57,14 +63,7 @@ public final class Admission implements ServerInterceptor {
     if (kind == null) {
       return next.startCall(call, headers);
     }
-    Deadline deadline = Context.current().getDeadline();
-    Room.Place place =
-        room.tryEnter(
-            kind,
-            deadline == null
-                ? WITHOUT_DEADLINE_NANOS
-                : deadline.timeRemaining(TimeUnit.NANOSECONDS),
-            System.nanoTime());
+    Room.Place place = tryEnter(kind, null);
     if (place == null) {
       Metadata trailers = new Metadata();
       trailers.put(FULL, "1");
@@ -78,6 +77,24 @@ public final class Admission implements ServerInterceptor {
       room.leave(place, false, System.nanoTime());
       throw e;
     }
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    Room.Kind kind = kinds.get(method.getFullMethodName());
+    return kind == null
+        ? next.newCall(method, options)
+        : new AdmittedCall<>(
+            room, () -> tryEnter(kind, options.getDeadline()), () -> next.newCall(method, options));
+  }
+
+  private Room.@Nullable Place tryEnter(Room.Kind kind, @Nullable Deadline own) {
+    Deadline deadline = own != null ? own : Context.current().getDeadline();
+    return room.tryEnter(
+        kind,
+        deadline == null ? WITHOUT_DEADLINE_NANOS : deadline.timeRemaining(TimeUnit.NANOSECONDS),
+        System.nanoTime());
   }
 
   /** An error is no sign of room, however quick: a handler may just have seen that it is late. */

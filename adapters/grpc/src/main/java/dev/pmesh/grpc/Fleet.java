@@ -54,7 +54,6 @@ public final class Fleet {
   /** A builder for the instances that a gRPC target such as {@code dns:///ranker:8443} names. */
   public static NettyChannelBuilder targetBuilder(
       Credentials credentials, String service, String target) {
-    Throttle throttle = new Throttle();
     return NettyChannelBuilder.forTarget(
             target,
             Connection.expose(
@@ -67,8 +66,6 @@ public final class Fleet {
         .keepAliveTime(PING_MINUTES, TimeUnit.MINUTES)
         .keepAliveTimeout(SILENCE_MILLIS, TimeUnit.MILLISECONDS)
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, SILENCE_MILLIS)
-        .intercept(throttle)
-        .setNameResolverArg(Throttle.OF_CHANNEL, throttle)
         .defaultLoadBalancingPolicy(SubsetBalancing.NAME);
   }
 }

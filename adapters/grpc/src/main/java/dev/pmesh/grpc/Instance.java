@@ -7,12 +7,9 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.LoadBalancer.PickResult;
 import io.grpc.LoadBalancer.Subchannel;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -50,14 +47,10 @@ final class Instance {
   /** So often a spare gets a call, which shows whether it would be faster. */
   private static final long TRIED_EVERY_NANOS = SECONDS.toNanos(5);
 
-  private static final int MOST_METHODS = 1024;
+  /** Of all the channel's instances. */
+  private final Pace usual;
 
-  /** What all instances of a channel tell together. */
-  record Service(Pace pace, Throttle throttle) {}
-
-  private final Subchannel subchannel;
-  private final Service service;
-  private final Map<String, PickResult> forUnary = new ConcurrentHashMap<>();
+  private final PickResult forUnary;
   private final PickResult forStream;
   private final Pace pace = new Pace();
   private final double share;
@@ -86,21 +79,15 @@ final class Instance {
 
   /** It is open once it is sent. gRPC reports no end of one that only waited for credentials. */
   private final class UnaryCall extends Answers {
-    private final String method;
     private long sentNanos;
     private boolean counted;
     private boolean closed;
-
-    UnaryCall(String method) {
-      this.method = method;
-    }
 
     @Override
     public void inboundTrailers(Metadata trailers) {
       // Removed, or a handler that passes the error on would say that it is full itself.
       if (trailers.removeAll(Admission.FULL) != null) {
         refusedNanos = clock.getAsLong();
-        service.throttle.noteRefusal(method, refusedNanos);
       }
     }
 
@@ -119,18 +106,14 @@ final class Instance {
       if (counted) {
         open.decrementAndGet();
         time(sentNanos, status.isOk());
-        service.throttle.noteEnd(
-            method,
-            status.getCode() != Status.Code.RESOURCE_EXHAUSTED
-                && status.getCode() != Status.Code.DEADLINE_EXCEEDED);
       }
       super.streamClosed(status);
     }
   }
 
-  Instance(Subchannel subchannel, Service service, double share, LongSupplier clock) {
-    this.subchannel = subchannel;
-    this.service = service;
+  Instance(Subchannel subchannel, Pace usual, double share, LongSupplier clock) {
+    this.usual = usual;
+    this.forUnary = traced(subchannel, UnaryCall::new);
     this.forStream = traced(subchannel, Answers::new);
     this.share = Math.max(LEAST_SHARE, share);
     this.clock = clock;
@@ -143,11 +126,11 @@ final class Instance {
     long now = clock.getAsLong();
     double level = Pace.levelOf(now - sentNanos);
     if (succeeded) {
-      service.pace.note(level, level, sentNanos, now);
+      usual.note(level, level, sentNanos, now);
     }
-    double usual = service.pace.level();
+    double presumed = usual.level();
     // An instance that fails at once must not draw the others' calls.
-    pace.note(succeeded ? level : Math.max(level, usual), usual, sentNanos, now);
+    pace.note(succeeded ? level : Math.max(level, presumed), presumed, sentNanos, now);
   }
 
   private static PickResult traced(Subchannel subchannel, Supplier<ClientStreamTracer> tracers) {
@@ -162,19 +145,8 @@ final class Instance {
         });
   }
 
-  PickResult pick(MethodDescriptor<?, ?> method) {
-    if (method.getType() != MethodType.UNARY) {
-      return forStream;
-    }
-    String name = method.getFullMethodName();
-    PickResult known = forUnary.get(name);
-    if (known == null) {
-      known = traced(subchannel, () -> new UnaryCall(name));
-      if (forUnary.size() < MOST_METHODS) {
-        forUnary.put(name, known);
-      }
-    }
-    return known;
+  PickResult pick(MethodType type) {
+    return type == MethodType.UNARY ? forUnary : forStream;
   }
 
   boolean isUntried(long now) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,9 @@ final class Room {
   private double recentRate;
   private double usualRate;
 
+  /** The part of the long memory that lies before the start, and so says nothing. */
+  private double unborn = 1;
+
   /** The share of the last calls of crowded kinds that were refused. */
   private double refused;
 
@@ -85,7 +89,12 @@ final class Room {
       kind.lastTrouble = now;
       return null;
     }
-    boolean full = kind.crowded && isFull();
+    // A surge need not wait for slow answers, if more is open than a deadline has time for.
+    if (!kind.crowded && isSurging() && isFull(any -> true, 1 / mood.aim, 8 * LEAST_PLACES)) {
+      kind.crowded = true;
+      kind.lastTrouble = now;
+    }
+    boolean full = kind.crowded && isFull(one -> one.crowded, 1, LEAST_PLACES);
     refused += kind.crowded ? ((full ? 1 : 0) - refused) / 256 : 0;
     if (full) {
       // Overload slows all calls. If those that end are quick, the others hang on something else.
@@ -98,16 +107,20 @@ final class Room {
     return new Place(kind, Math.max(0, allowed), now);
   }
 
-  private boolean isFull() {
+  private boolean isSurging() {
+    return recentRate * (1 - unborn) > 2 * usualRate;
+  }
+
+  private boolean isFull(Predicate<Kind> counted, double times, int least) {
     int open = 0;
     double places = 0;
     for (Kind kind : kinds) {
-      if (kind.crowded) {
+      if (counted.test(kind)) {
         open += kind.open;
         places += kind.places;
       }
     }
-    return open >= Math.max(LEAST_PLACES, places);
+    return open >= Math.max(least, times * places);
   }
 
   synchronized void leave(Place place, boolean answered, long now) {
@@ -131,15 +144,18 @@ final class Room {
     if (now - lastTick >= TICK) {
       double kept = Math.exp((lastTick - now) / MEMORY);
       recentRate *= kept;
-      usualRate *= Math.exp((lastTick - now) / LONG_MEMORY);
+      double keptLong = Math.exp((lastTick - now) / LONG_MEMORY);
+      usualRate *= keptLong;
+      unborn *= keptLong;
       lastTick = now;
       boolean crowded = false;
       for (Kind kind : kinds) {
-        kind.places *= kept;
+        // In a pause of its own process it has learnt nothing.
+        kind.places *= Math.max(0.8, kept);
         kind.crowded &= now - kind.lastTrouble < CALM;
         crowded |= kind.crowded;
       }
-      if (recentRate > 2 * usualRate) {
+      if (isSurging()) {
         mood = Mood.STRICT;
       } else if (!crowded) {
         mood = Mood.PATIENT;

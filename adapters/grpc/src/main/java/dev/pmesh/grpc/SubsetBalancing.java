@@ -63,7 +63,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
     private final LoadBalancer roundRobin;
 
     private final Map<Subchannel, Instance> ready = new LinkedHashMap<>();
-    private final Instance.Service service;
+    private final Pace usual = new Pace();
     private int width = Fleet.MAX_CONNECTIONS;
 
     /** The instances in use come first, then the spares. */
@@ -75,10 +75,6 @@ public final class SubsetBalancing extends LoadBalancerProvider {
 
     Balancer(Helper helper) {
       this.helper = helper;
-      this.service =
-          new Instance.Service(
-              new Pace(),
-              Objects.requireNonNull(helper.getNameResolverArgs().getArg(Throttle.OF_CHANNEL)));
       this.roundRobin =
           Objects.requireNonNull(
                   LoadBalancerRegistry.getDefaultRegistry().getProvider("round_robin"))
@@ -122,7 +118,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
       ready.remove(connection);
       if (state == ConnectivityState.READY) {
         double share = Objects.requireNonNullElse(share(instance.get(0)), 1.0);
-        ready.put(connection, new Instance(connection, service, share, System::nanoTime));
+        ready.put(connection, new Instance(connection, usual, share, System::nanoTime));
         instance.forEach(failing::remove);
       } else if (state == ConnectivityState.TRANSIENT_FAILURE && order.size() > width) {
         failing.addAll(instance);

@@ -38,7 +38,7 @@ final class Turns extends SubchannelPicker {
 
   @Override
   public PickResult pickSubchannel(PickSubchannelArgs args) {
-    return next().pick(args.getMethodDescriptor());
+    return next().pick(args.getMethodDescriptor().getType());
   }
 
   Instance next() {

@@ -16,31 +16,30 @@ import io.grpc.stub.ServerCalls;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(110)
 class AdmissionTest extends MeshFixture {
   private final Semaphore arrived = new Semaphore(0);
   private final Semaphore held = new Semaphore(0);
 
-  @Test
-  void aFullServerRefusesItsCallerHoldsBackAndACancelledCallFreesItsPlace() throws IOException {
-    Channel channel = rig.open(MeshGrpc.channelBuilder(ads, "profiles", serveOneAtATime()));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneTooManyIsRefusedAndACancelledCallFreesItsPlace(boolean byTheCaller) throws IOException {
+    Channel channel =
+        rig.open(
+            MeshGrpc.channelBuilder(ads, "profiles", serveOneAtATime())
+                .intercept(new Admission(byTheCaller ? List.of(Rig.UNARY) : List.of(), 1)));
     try (Scope scope = ads.enter("entry")) {
       ClientCall<String, String> first = channel.newCall(Rig.UNARY, CallOptions.DEFAULT);
       ClientCalls.asyncUnaryCall(first, "hold", new Rig.Inbox());
       held.acquireUninterruptibly();
 
-      do {
-        arrived.drainPermits();
-        List<Rig.Inbox> replies = Stream.generate(Rig.Inbox::new).limit(200).toList();
-        for (Rig.Inbox reply : replies) {
-          ClientCalls.asyncUnaryCall(channel.newCall(Rig.UNARY, CallOptions.DEFAULT), "", reply);
-          assertThatThrownBy(reply::join).hasMessageContaining("RESOURCE_EXHAUSTED");
-        }
-      } while (arrived.availablePermits() >= 200);
+      assertThatThrownBy(() -> Rig.call(channel, "")).hasMessageContaining("RESOURCE_EXHAUSTED");
+      assertThat(arrived.availablePermits()).isEqualTo(byTheCaller ? 1 : 2);
 
       first.cancel("given up", null);
       await()

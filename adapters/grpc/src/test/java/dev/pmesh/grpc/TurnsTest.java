@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import io.grpc.ClientStreamTracer;
 import io.grpc.LoadBalancer.Subchannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import io.grpc.util.ForwardingSubchannel;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ class TurnsTest {
 
   private final Queue<Open> open = new PriorityQueue<>(Comparator.comparingLong(Open::until));
   private final RandomGenerator random = new SplittableRandom(1);
-  private final Instance.Service service = new Instance.Service(new Pace(), new Throttle());
+  private final Pace usual = new Pace();
   private long now;
 
   private Instance instance(double share) {
@@ -38,13 +39,15 @@ class TurnsTest {
             throw new UnsupportedOperationException();
           }
         };
-    return new Instance(unused, service, share, () -> now);
+    return new Instance(unused, usual, share, () -> now);
   }
 
   private static ClientStreamTracer send(Instance to) {
     var info = ClientStreamTracer.StreamInfo.newBuilder().build();
     ClientStreamTracer call =
-        to.pick(Rig.UNARY).getStreamTracerFactory().newClientStreamTracer(info, new Metadata());
+        to.pick(MethodType.UNARY)
+            .getStreamTracerFactory()
+            .newClientStreamTracer(info, new Metadata());
     call.outboundHeaders();
     return call;
   }

@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.load;
 
 import com.google.common.base.Throwables;
 import dev.pmesh.checker.Provenance;
+import dev.pmesh.grpc.Admission;
 import dev.pmesh.grpc.EventLoop;
 import dev.pmesh.grpc.Fleet;
 import dev.pmesh.grpc.Shares;
@@ -84,6 +85,9 @@ final class Generator {
     Map<Integer, String> names = new HashMap<>();
     plan.instances().forEach(instance -> names.put(instance.host(), instance.hostName()));
     List<String> hosts = plan.generatorHosts().stream().map(names::get).toList();
+    Admission admission =
+        new Admission(
+            workload.flows(Flow.Request.class).stream().map(Rpc::entry).toList(), MAX_OPEN);
     for (Flow flow : workload.flows()) {
       String service = flow.service();
       if (!(flow instanceof Flow.Consumer) && !entries.containsKey(service)) {
@@ -95,7 +99,8 @@ final class Generator {
                 loops.of(service),
                 () ->
                     shares.applyTo(
-                        Fleet.channelBuilder(credentials, service, shares.addresses()))));
+                        Fleet.channelBuilder(credentials, service, shares.addresses())
+                            .intercept(admission))));
       }
     }
   }
@@ -157,10 +162,10 @@ final class Generator {
                 Objects.requireNonNull(entries.get(flow.service())).pick(cause.seed()),
                 methods.get(flow.id()),
                 request)
-            .whenComplete(
+            .handle(
                 (reply, error) -> {
                   answered(flow, request, due, reply == null ? replyFor(flow, error) : reply);
-                  open.decrementAndGet();
+                  return open.decrementAndGet();
                 });
   }
 
