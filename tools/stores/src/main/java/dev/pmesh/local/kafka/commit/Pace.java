@@ -26,8 +26,8 @@ public final class Pace {
 
   private static final int ENOUGH_BYTES_IF_FIXED = 256 << 10;
 
+  final boolean fixed;
   private final int beatMillis;
-  private final boolean fixed;
   private long window;
   private int appends;
   private volatile long lastBusyWindow = Long.MIN_VALUE;

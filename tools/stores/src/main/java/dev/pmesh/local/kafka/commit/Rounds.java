@@ -30,7 +30,7 @@ public final class Rounds {
     journal.awaitAll();
     syncedNanos = System.nanoTime();
     int millis = journal.pace.millisToNextBeat(System.currentTimeMillis());
-    if (hadRecords && millis > 0) {
+    if (millis > 0 && (hadRecords || journal.pace.fixed)) {
       HeldFetch.hold(fetch, millis, journal.pace.enoughBytes());
     }
   }
