@@ -1,0 +1,58 @@
+# What an emit waits for on a network
+
+## Problem
+
+On a tenth of the fleet an emit took 24 to 34 ms at the median, and the [gains on loopback](emits.md) did not show. Nothing said where the time went.
+Each topic also lay in one queue, so at full size every gateway would write to six queues, and a broker would have about seven times as many of them.
+
+## The parts
+
+A busy broker now logs its waits. A rig put three brokers, 120 producers and 36 consumers behind a tunnel in user space, with round trips of 2 ms, at 300,000 events a second.
+It gave the fleet's median. The rig and its switches are in the commit "Try fewer hand-overs and larger packets in the brokers".
+
+| Mean, ms | The rig, one fetcher a leader | The fleet after the changes below: its best and worst 20 s of three brokers |
+| --- | --- | --- |
+| In the producer, for a batch's first record | 11 to 14 | |
+| To the leader and back | 2 | |
+| The leader's queue, append and answer | 0.8 to 1.2 | 0.4 to 2.0 |
+| **Held for the followers** | **14 to 16** | **11 to 27** |
+| A follower's round | 7.4 to 8.8 | 5.8 to 13 |
+| Of that: the fetch; appending; the sync | 5.0 to 5.4; 0.8 to 1.9; 1.5 | 4.6 to 8.1; 0.4 to 1.6; 0.6 to 3.7 |
+
+A write waits for the next round of the slowest fetcher that it needs, and then through that round: about two rounds. A record first waits for half of the request before it.
+So **an emit is about three and a half rounds.** A round of 7 ms is longer than the beat of 4, which is why the beat gained nothing here.
+The floor of two round trips and a sync is 5 ms.
+
+## Options
+
+One quiet machine of 32 cores, switched every 4 s in two runs. Each figure is from the first run; then the second, which also had ParallelGC with a young generation of 600 MB, and six network threads.
+The same setting varied by 4 ms within a run, so only CPU and packets tell the rows apart.
+
+| | Median, ms | p99, ms | Brokers' cores | Packets a second, thousands |
+| --- | --- | --- | --- | --- |
+| Before: four fetchers a leader | 28 to 32; 23 to 26 | 57 to 83; 42 | 9.2 to 9.6; 9.0 to 10.4 | 61; 64 |
+| No beat | 32; 23 | 81; 48 | 9.6; 9.5 | 61; 67 |
+| Three TLS records a packet | 31; 27 | 72; 48 | 9.1; 9.0 | 42; 44 |
+| Followers' fetches on the network threads | 29; 32 | 65; 63 | 8.9; 8.6 | 61; 59 |
+| Those and writes | 30; 26 | 70; 44 | 8.0; 8.3 | 60; 63 |
+| Two fetchers | 35; 26 | 70; 41 | 8.6; 8.0 | 56; 61 |
+| One fetcher | 34; 32 | 59; 54 | 6.5; 6.5 | 55; 55 |
+| Two fetchers, large packets, all fetches and writes on the network threads | 36; 26 | 75; 51 | 7.4; 6.8 | 36; 42 |
+| The same with one fetcher | 30; 25 | 57; 44 | 6.0; 5.8 | 37; 40 |
+
+Chosen: two fetchers, large packets, ParallelGC, six network threads, and writes and consumers' fetches on those.
+
+- I expected fewer hand-overs between threads to shorten the round. They only saved CPU: the queues were a tenth of a millisecond.
+- Followers' fetches stay with the handlers, since they wait for the leader's disk. One that hangs would take the network threads with it.
+- One fetcher is cheapest. But it was twice as slow [on a fleet](group-commit.md) once, and one thread then does all of a follower's work for a leader.
+
+**Not built.**
+
+- Leaders that push. That would save about one round of the two. Kafka's checks of epochs, diverged logs and copies in sync all hang on the fetch, and would have to be made again.
+- Acknowledging with two copies of three, which alone would hide a slow follower. Kafka elects any copy in sync, so it would lose records.
+- Compression. The stand-in's payloads are noise.
+
+## Connections
+
+Every queue now has a share of each topic. An instance writes to one queue, and as a rule reads from one. With a queue for each tenth of the fleet, every queue has a tenth's connections and requests.
+`SpreadTest` counts the producers. The price is that a queue which is wholly lost stops all events of its instances, where it stopped one topic of all.
