@@ -1,5 +1,6 @@
 package dev.pmesh.local;
 
+import dev.pmesh.local.kafka.commit.Pace;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.stream.Collectors;
 public final class Jvm {
   /** Below this many cores, dozens of optimizing compilers would starve the nodes they serve. */
   private static final int CORES_FOR_FULL_JIT = 5;
+
+  private static final List<String> INHERITED = List.of("logback.configurationFile", Pace.FIXED);
 
   private Jvm() {}
 
@@ -41,9 +44,11 @@ public final class Jvm {
     if (cores < CORES_FOR_FULL_JIT) {
       command.add("-XX:TieredStopAtLevel=1");
     }
-    String logging = System.getProperty("logback.configurationFile");
-    if (logging != null) {
-      command.add("-Dlogback.configurationFile=" + logging);
+    for (String property : INHERITED) {
+      String value = System.getProperty(property);
+      if (value != null) {
+        command.add("-D" + property + "=" + value);
+      }
     }
     command.addAll(options);
     command.addAll(List.of("-cp", absoluteClassPath(), mainClass));

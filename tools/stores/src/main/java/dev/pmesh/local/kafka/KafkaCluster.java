@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
-import dev.pmesh.local.kafka.commit.Pace;
 import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -52,11 +51,7 @@ public record KafkaCluster(String name, List<BrokerAddress> brokers) {
     args.add(credentials.dir().toString());
     brokers.forEach(broker -> args.add(broker.toString()));
     // One broker's pause for garbage holds up every write that it copies.
-    List<String> options = new ArrayList<>(List.of("-XX:+UseParallelGC", RootsOption.of(roots)));
-    String pace = System.getProperty(Pace.FIXED);
-    if (pace != null) {
-      options.add("-D" + Pace.FIXED + "=" + pace);
-    }
+    List<String> options = List.of("-XX:+UseParallelGC", RootsOption.of(roots));
     return Jvm.launch(name + "-" + index, dir, heapMb, options, BrokerMain.class.getName(), args);
   }
 
