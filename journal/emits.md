@@ -41,9 +41,9 @@ The switches are in the commit "Try a beat at the leaders beside the paced journ
 - A longer beat keeps the old wait for a fifth less CPU in the brokers. That is the choice for a fleet whose brokers are the limit.
 - The histograms and the principal were 7% of a profile. I expected to see that, and the runs cannot tell it from noise. ParallelGC showed nothing at this heap of 384 MB.
 - **The floor is far off, in time and in CPU.** What is left of the profile is flat: socket writes 6%, the sync 4%, appends 4%, waking handlers 4%, the selector 5%. Only fewer requests make it smaller, and those cost time.
-- None of this was timed with delay between the brokers.
+- None of this was timed with delay between the brokers. [With it,](emits-on-a-network.md) the beat gains nothing.
 
-`-Dpmesh.brokerPace=MS` sets the beat and keeps it at any load. Two clusters then make about as many rounds, though one's clients are slower.
+`-Dpmesh.brokerPace=MS` sets the beat and keeps it at any load. Two clusters then make about as many rounds, though one's clients are slower. `bench-turns --broker-pace` sets it.
 
 ## A slow broker, and connections
 

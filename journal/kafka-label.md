@@ -95,6 +95,15 @@ the header is read without Kafka's locks, and the table of flows spills less. Th
 
 `RecordBytesTest` bounds what the adapter allocates. With no escape analysis that is 762 bytes for a send, 450 for a record of a batch and 1,090 for a single one.
 
+## Keeping what a label's headers share
+
+`Stamp` keeps a label with its header's bytes and the checksum's start, for writers and readers, and a header is now read where it lies. I expected about 0.55 by batch.
+One run on a busy machine, under a profiler, gave 0.44 by batch, 0.35 by record and 0.70 for a producer: within the earlier spread.
+
+Finding the stamp took about as long as decoding had. The benchmark goes round 1,000 labels, so each look-up probably misses the processor's cache, as counting the flow does.
+In that run a plain record cost 270 to 300 ns, and one whose header nobody reads 350. A ratio of 0.7 leaves about 55 ns more, and the checksum alone takes 45.
+**So 0.7 is out of reach with a header on each record.** It would take one label for a producer's batch.
+
 ## What the work turned up
 
 - **The topic is in the checksum.** The plan was label, key and value. But a Streams join that only filters (clicks of

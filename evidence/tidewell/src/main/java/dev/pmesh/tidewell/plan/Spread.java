@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /**
  * Each Kafka cluster has a share of every topic, and an instance writes to one cluster. So a
  * broker's connections and requests stay level when clusters grow with the fleet. Events have no
- * key, and need no order. See journal/emits.md.
+ * key, and need no order. See journal/emits-on-a-network.md.
  */
 public record Spread(int queues) {
   public int partitionsInEach(int ofTheTopic) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has a network thread handle plain writes and consumers' fetches itself, since waking a handler
  * costs about as much as they do. Neither waits for a sync. Public for the code that it puts into
- * Kafka. See journal/emits.md.
+ * Kafka. See journal/emits-on-a-network.md.
  */
 public final class QuickRequests {
   /** Behind a disk that takes longer, the journal may fill up and an append then waits. */
