@@ -55,7 +55,7 @@ To the control plane the three copies are one server with one run, so a failover
 | --- | --- | --- |
 | A kill cost 1.84 s, with two elections | A routine question pushed the winner's mandate out of a queue of one | Only questions are dropped |
 | The standby confirmed nothing for 0.36 s after it was told whom to follow | It fetches the current 16 MB log file from its start, once on each timeline | Files of 2 MB: about 0.1 s |
-| A crashed server took 14 s to begin its recovery | It synced each file | `syncfs` |
+| A crashed server took 14 s to begin its recovery | It synced each file | `syncfs`, and [later](bugs/recovery-waits-for-neighbours.md) many syncs at once |
 | A rewind that failed while waiting for a checkpoint led to a whole copy | The data was written off too early | The checkpoint comes first, and the copy can vote meanwhile |
 | A kill cost 5.56 s, as the copy that was killed before it was still being copied | `pg_rewind` takes a server for one of the old timeline until its first checkpoint after the promotion has ended, and that one is spread out | A new primary makes a checkpoint after 2 s |
 | In a random run, one server never started again | Frozen processes of a killed server held its shared memory | The keeper ends whatever works in its data folder |

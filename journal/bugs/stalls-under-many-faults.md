@@ -33,3 +33,8 @@ One copy took 8.2 s from "was interrupted" to "entering standby mode", where the
 A cold start needs all three copies, so the shard waited too. That other jobs' writes filled those seconds is inferred, not measured.
 
 That is [mended](recovery-waits-for-neighbours.md).
+
+## The faults of stores
+
+`--faults stores --seed 4401` had stalled for 32 s at a load of 250. With that mended, and with less work in a broker's start, `--seconds 232 --rate 200` ran all three episodes with no violation, at a load of 150 to 477.
+It had 270,115 transfers, 25 faults and 190 tightenings, and its worst stall was 18.4 s unexcused. That is one run, and does not show which change helped. The seeds above were not run again.
