@@ -23,12 +23,14 @@ import org.slf4j.LoggerFactory;
 public final class DiskProbe {
   private static final Logger log = LoggerFactory.getLogger(DiskProbe.class);
   private static final int LOOK_MILLIS = 175;
+  private static final int LOAD_MILLIS = 250;
 
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
           2, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("disk-probe-%d").build());
   private final Path file;
   private final Health health;
+  private final Strain strain = new Strain();
   private Future<?> sync = CompletableFuture.completedFuture(null);
   private boolean slow;
 
@@ -41,6 +43,17 @@ public final class DiskProbe {
   public static void start(Path folder, Health health) {
     DiskProbe probe = new DiskProbe(folder.resolve("probe"), health);
     var unused = probe.threads.scheduleWithFixedDelay(probe::look, 0, LOOK_MILLIS, MILLISECONDS);
+    unused = probe.threads.scheduleWithFixedDelay(probe::weighLoad, 0, LOAD_MILLIS, MILLISECONDS);
+  }
+
+  private void weighLoad() {
+    try {
+      if (strain.showsIn(Strain.Counts.now())) {
+        health.strained();
+      }
+    } catch (IOException unknown) {
+      health.strained();
+    }
   }
 
   private void look() {

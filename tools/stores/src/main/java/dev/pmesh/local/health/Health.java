@@ -19,6 +19,10 @@ public final class Health {
   public static final int ASK_MILLIS = 50;
 
   private static final int SICK_DISK_MILLIS = 700;
+
+  /** How long a {@link Strain} is remembered, and how long syncs must be slow under one. */
+  private static final int STRAIN_MILLIS = 5000;
+
   private static final int UNASKED_ANSWERS = 20;
   private static final int RECENT_MILLIS = 1000;
 
@@ -49,6 +53,8 @@ public final class Health {
   private final Map<Integer, Link> links = new HashMap<>();
   private long diskWaitMillis;
   private long diskWellAt;
+  private long strainedUntil;
+  private boolean sickDisk;
 
   private static final class Link {
     double usualMillis = Double.POSITIVE_INFINITY;
@@ -74,16 +80,28 @@ public final class Health {
     this.peers = peers;
     this.clockMillis = clockMillis;
     this.diskWellAt = clockMillis.getAsLong();
+    this.strainedUntil = diskWellAt;
+  }
+
+  /** Its own load may explain what is slow, and a peer would fare no better with that. */
+  synchronized void strained() {
+    strainedUntil = clockMillis.getAsLong() + STRAIN_MILLIS;
+  }
+
+  private boolean isStrained() {
+    return clockMillis.getAsLong() < strainedUntil;
   }
 
   /** A sync has taken this much longer. */
   synchronized void waitedForDisk(long millis) {
     diskWaitMillis += millis;
+    sickDisk |= diskWaitMillis >= (isStrained() ? STRAIN_MILLIS : SICK_DISK_MILLIS);
     diskWellAt = clockMillis.getAsLong() + RECENT_MILLIS;
   }
 
   synchronized void syncedQuickly() {
     diskWaitMillis = 0;
+    sickDisk = false;
   }
 
   /** Notes a peer's question, and says whether this node is well. */
@@ -122,7 +140,8 @@ public final class Health {
   synchronized void probed(int peer, boolean late) {
     Link link = Objects.requireNonNull(links.get(peer));
     link.slow = false;
-    link.points = Ints.constrainToRange(link.points + (late ? 1 : -1), 0, MOST_POINTS);
+    boolean counts = late && (link.sick || !isStrained());
+    link.points = Ints.constrainToRange(link.points + (counts ? 1 : -1), 0, MOST_POINTS);
     link.sick = link.points >= (link.sick ? 1 : SICK_POINTS);
     link.probeAt = clockMillis.getAsLong() + (link.points == 0 ? UNPROBED_MILLIS : 0);
   }
@@ -142,7 +161,8 @@ public final class Health {
 
   /** Whether it has the first signs of an ailment. */
   public synchronized boolean mayYieldSoon() {
-    return all(link -> link.well)
+    return !isStrained()
+        && all(link -> link.well)
         && (diskWaitMillis > SICK_DISK_MILLIS / 3 || all(link -> link.points > 0));
   }
 
@@ -160,7 +180,7 @@ public final class Health {
   }
 
   private Optional<String> ailment() {
-    if (diskWaitMillis >= SICK_DISK_MILLIS) {
+    if (sickDisk) {
       return Optional.of("its disk is slow");
     }
     if (all(link -> link.sick)) {

@@ -2,6 +2,9 @@ package dev.pmesh.local.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.local.health.Strain.Counts;
+import java.io.IOException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +76,39 @@ class HealthTest {
     assertThat(health.reasonToStayAside()).isPresent();
     health.lost(1);
     assertThat(health.reasonToStayAside()).isEmpty();
+  }
+
+  @Test
+  void aStrainedMachineBlamesNoLinkAndItsDiskOnlyLate() {
+    for (int second = 0; second < 20; second++) {
+      health.strained();
+      rounds(20, 100, 250);
+      assertThat(health.reasonToYield()).isEmpty();
+    }
+    health.waitedForDisk(4000);
+    assertThat(health.reasonToYield()).isEmpty();
+    health.waitedForDisk(1000);
+    assertThat(health.reasonToYield()).contains("its disk is slow");
+    health.syncedQuickly();
+    rounds(120, 100, 250);
+    assertThat(health.reasonToYield()).contains("its links are slow");
+  }
+
+  @Test
+  void busyCoresStolenCoresAndFullLinksAreAStrain() throws IOException {
+    Strain strain = new Strain();
+    assertThat(
+            Stream.of(
+                    new Counts(0, 100, 0, 0, 0),
+                    new Counts(250, 200, 40, 5, 1_000_000),
+                    new Counts(500, 300, 45, 5, 2_000_000),
+                    new Counts(750, 400, 85, 35, 3_000_000),
+                    new Counts(1000, 500, 125, 35, 33_000_000),
+                    new Counts(1250, 600, 165, 35, 40_000_000))
+                .map(strain::showsIn))
+        .containsExactly(false, false, true, true, true, false);
+    Counts real = Counts.now();
+    assertThat(real.ticks()).isGreaterThan(real.idle() + real.stolen());
   }
 
   @Test
