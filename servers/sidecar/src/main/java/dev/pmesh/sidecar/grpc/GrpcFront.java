@@ -24,7 +24,7 @@ import java.net.InetSocketAddress;
 
 /** Where the mesh calls the program over gRPC. */
 public final class GrpcFront implements Closeable {
-  /** Both halves of a call are on one thread, as waking another costs more than the relay. */
+  /** Its own, as the first hand-over of a category waits for the roots. */
   private final EventLoop loop = new EventLoop();
 
   private final Program program;
