@@ -38,3 +38,10 @@ and the second 214 with no failure. The host withheld 39% of one machine of serv
 
 Only a larger fleet can show what grows with it. Topics are now spread over all queues, so that each queue should see a tenth's producers. Backends, calls' connections and the control plane's work may still grow.
 Do three tenths hold 120,000 on 600 cores, and what do the loss of the roots' leader, a broker and a primary cost at that rate?
+
+## A lost attempt
+
+The first attempt, at e794b426 on 596 cores, ended while the tables were loading, and cost 56 core-hours.
+
+- **A primary stood aside for slow links,** while all its cores were busy with `COPY` on a host that withheld some. Links were judged by the kernels' handshakes, which we had thought that load cannot delay. On that network they cross a tunnel in user space.
+- **The warehouse's 7,500 tables had not loaded after 190 s,** where 2,500 take 60. I should have loaded that shard on one machine first.
