@@ -76,47 +76,53 @@ class ReplicaTest {
 
   @Test
   void aFollowerThatStandsTakesOverWithAllThatWasCommitted() throws IOException {
-    Credentials credentials = credentials();
-    Map<String, Replica> replicas = new ConcurrentHashMap<>();
-    Server server = serve(credentials, postTo(replicas, call -> true));
-    List<Seat> seats = Stream.of("a", "b").map(name -> seat(name, server.getPort(), 1)).toList();
-    RootState seed = seed(1, seats);
-    try (Channels channels = new Channels(credentials);
-        Replica a =
-            new Replica(seats.get(0), group(1), seed, dir.resolve("a"), channels, () -> {});
-        Replica b =
-            new Replica(seats.get(1), group(1), seed, dir.resolve("b"), channels, () -> {})) {
-      replicas.putAll(Map.of("1_a", a, "1_b", b));
-      await().atMost(LONG).until(() -> a.isLeader() || b.isLeader());
-      Replica follower = a.isLeader() ? b : a;
-      Outcome committed = (a.isLeader() ? a : b).submit(Ledger.command().setSettled(1).build());
-      follower.awaitApplied(committed, LONG);
+    withPair(
+        call -> {},
+        (a, b) -> {
+          await().atMost(LONG).until(() -> a.isLeader() || b.isLeader());
+          Replica follower = a.isLeader() ? b : a;
+          Outcome committed = (a.isLeader() ? a : b).submit(Ledger.command().setSettled(1).build());
+          follower.awaitApplied(committed, LONG);
 
-      await()
-          .atMost(LONG)
-          .pollInterval(Duration.ofMillis(500))
-          .until(
-              () -> {
-                follower.standForElection();
-                return follower.isLeader();
-              });
-      assertThat(follower.submit(Ledger.command().build()).getIndex())
-          .isEqualTo(committed.getIndex());
-    } finally {
-      server.shutdownNow();
-    }
+          await()
+              .atMost(LONG)
+              .pollInterval(Duration.ofMillis(500))
+              .until(
+                  () -> {
+                    follower.standForElection();
+                    return follower.isLeader();
+                  });
+          assertThat(follower.submit(Ledger.command().build()).getIndex())
+              .isEqualTo(committed.getIndex());
+        });
   }
 
   /** A root answers a vote or an entry only once it is on its disk. */
   @Test
   void rootsWhoseEveryAnswerOutlastsAnElectionStillCommit() throws IOException {
-    Credentials credentials = credentials();
-    Map<String, Replica> replicas = new ConcurrentHashMap<>();
     Consumer<RaftCall> slowDisk =
         call ->
             Uninterruptibles.sleepUninterruptibly(
                 Duration.ofMillis(writesNothing(call) ? 0 : 1_200));
-    Server server = serve(credentials, postTo(replicas, call -> true, slowDisk));
+    withPair(
+        slowDisk,
+        (a, b) ->
+            await()
+                .atMost(LONG.multipliedBy(2))
+                .ignoreException(IOException.class)
+                .until(
+                    () -> (a.isLeader() ? a : b).submit(Ledger.command().setSettled(1).build()),
+                    outcome -> outcome.getIndex() > 1));
+  }
+
+  private interface PairTrial {
+    void run(Replica a, Replica b) throws IOException;
+  }
+
+  private void withPair(Consumer<RaftCall> beforeAnswer, PairTrial trial) throws IOException {
+    Credentials credentials = credentials();
+    Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    Server server = serve(credentials, postTo(replicas, call -> true, beforeAnswer));
     List<Seat> seats = Stream.of("a", "b").map(name -> seat(name, server.getPort(), 1)).toList();
     RootState seed = seed(1, seats);
     try (Channels channels = new Channels(credentials);
@@ -125,13 +131,7 @@ class ReplicaTest {
         Replica b =
             new Replica(seats.get(1), group(1), seed, dir.resolve("b"), channels, () -> {})) {
       replicas.putAll(Map.of("1_a", a, "1_b", b));
-
-      await()
-          .atMost(LONG.multipliedBy(2))
-          .ignoreException(IOException.class)
-          .until(
-              () -> (a.isLeader() ? a : b).submit(Ledger.command().setSettled(1).build()),
-              outcome -> outcome.getIndex() > 1);
+      trial.run(a, b);
     } finally {
       server.shutdownNow();
     }
