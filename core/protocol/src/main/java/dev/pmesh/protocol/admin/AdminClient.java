@@ -10,7 +10,6 @@ import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Failover;
-import dev.pmesh.protocol.internal.link.QuickGzip;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
 import dev.pmesh.protocol.tls.Credentials;
@@ -135,8 +134,7 @@ public final class AdminClient implements AutoCloseable {
                 .setReplaces(request.hasReplaces() ? request.getReplaces() : version())
                 .build();
     return everLonger(
-        QUICK.plusMillis(request.getSerializedSize() / 200),
-        admin -> admin.withCompression(QuickGzip.NAME).commit(once));
+        QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
   }
 
   /**

@@ -58,7 +58,6 @@ public final class Channels implements AutoCloseable {
         .flowControlWindow(WINDOW_BYTES)
         .intercept(new OnBehalf(), nearingEnd)
         .idleTimeout(30, TimeUnit.SECONDS)
-        .compressorRegistry(QuickGzip.registry())
         .disableRetry();
   }
 
