@@ -4,7 +4,6 @@ import static dev.pmesh.benchmarks.control.Figures.millis;
 import static dev.pmesh.benchmarks.control.Figures.print;
 import static dev.pmesh.benchmarks.control.Figures.spread;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.local.Child;
@@ -90,7 +89,9 @@ public final class FenceBenchmark implements Callable<Integer> {
   }
 
   private void steady(Fleet fleet, AdminClient admin) throws IOException, InterruptedException {
-    print("first tightening: %.0f ms, its commit %.0f", tighten(admin), Iterables.getLast(commits));
+    print(
+        "first tightening: %.0f ms, its commit %.0f",
+        tighten(admin), commits.get(commits.size() - 1));
     for (int i = 1; i < WARM_UP_CHANGES; i++) {
       tighten(admin);
     }
