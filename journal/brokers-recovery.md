@@ -26,3 +26,19 @@ The first run had heaps of 384 MB, and the others of 1 GB. The last three change
 
 **The goal is missed.** In the first run, 11 s passed before any log was opened: the JVMs, the election, and the end of the old sessions. Kafka's recovery then maps, trims and syncs files for each partition.
 A class archive, and no sync of producers' snapshots in a recovery, are the next things to try. Three machines with a disk each were not measured.
+
+## A profile
+
+In one recovery of 237 s of CPU, the JIT compilers took 90 s, and the threads that open logs 43. These were changed together, and the figures are their CPU in that profile.
+
+| Time went to | Change |
+| --- | --- |
+| Registering each partition's metrics with JMX, under one lock: 7 s | `Loading` does that 20 s after the broker serves |
+| Rewriting and syncing the epochs after all, since opening a log trims them: 7 s | That waits for the flush too |
+| Trimming each index, and giving it its size back: 5 s | The last segment's are not trimmed |
+| Writing and syncing producers' snapshots: 4.5 s | They are synced later, and before any orderly stop |
+
+On 12 cores of a busy machine, two crashes then took 24.1 and 30.1 s. The first spent 4.3 s before Kafka started, 3.4 on the election, 2.5 on the old sessions, 2.4 on comparing logs, 5.8 on starting the last broker, and 5.7 on the sends.
+So the controller now ends the sessions of restarted nodes at once, elections time out after 0.5 s, and logs' ends are read side by side.
+
+**Left.** Kafka fences the dead brokers one by one, so the last comes back as the leader of every partition. Each fetch walks all of them, and the benchmark's producer has room for only 512 batches at a time. A class archive was not built.

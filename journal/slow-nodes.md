@@ -39,10 +39,54 @@ So only the last met the goal of 2 s. Why the others lost traffic after the node
 **The rule for slow links was then taken out for keepers.** On a tenth of the fleet at 34,000 requests/s, a busy primary stood aside for it with no fault, which cost about 3.5 s of traffic.
 An answer's time includes the queues of the asker's own machine, and only a primary has clients, so under load it always looks worse than its standbys. Brokers share their load, and keep the rule.
 
+## Telling a link from a queue
+
+| Measure | Why not, or why |
+| --- | --- |
+| The time of an answer | Built first. Load fakes it, and it misses lost packets, since most answers are still quick. |
+| The kernel's round trip and retransmissions | Java has no `TCP_INFO`, and `/proc` lists every socket of the machine |
+| The time of a blocking `connect` | It leaves the peer's process out, but has this one's wait for a core |
+| **Open 24 connections, sleep, and count those not yet made** | Only kernels take part. A thread that wakes late finds more of them made, so load errs toward health. |
+
+`LinkProbe` does that only after a slow answer. A round with any late handshake adds a point, and any other takes one. A node with six points on every link is sick. With 5% of the packets lost, nine rounds in ten are late.
+
+No node stood aside in a run on a tenth of the fleet at up to 52,000 requests/s, in which a host withheld 47% of a broker's machine. On one machine with a load of 100 to 150, the six faults below each caused one such move, and nothing else did.
+
+**"Only kernels take part" was wrong.** On three tenths of the fleet, a primary whose 8 cores were all loading tables stood aside for its links, and the run was lost. Packets there cross a tunnel in user space, which probably waited for those cores.
+So `Strain` now watches the machine. For 5 s after under 20% of its time was idle, over 10% was withheld, or its links carried over half of their peak, no link becomes sick, and a disk must be slow for 5 s.
+The price is that a busy machine with a truly sick link stays. This has only a unit test of its own.
+
+Two more rules came from reading. A broker that stood aside came back whenever a peer had one slow sync, though that peer now had its work too: it now stays away until a peer refuses connections, or is unwell for 5 s.
+And a keeper that has stood aside calls itself unwell for 20 s, so that a load which makes any primary sick cannot send the lead round.
+
+## The election as a state machine
+
+`Campaign` and `Leadership` now take ticks and answers, and `Canvasser` and `Beats` have the sockets. `SimulatedNetworkTest` runs them with `Allegiance`, message by message, under delays, one-way cuts, freezes, crashes and old disks.
+The keeper's few lines between them, and PostgreSQL, are still imitated.
+
+Seed 182 found a new primary that committed within the old one's lease. A former primary that voted reported only what it had promised as a standby, and the standby whose promise its lease rested on was not asked.
+A real keeper kills its server before it votes, so probably nobody could have read there. It now reports its own lease too.
+
+## A cheaper handover
+
+By the logs, a standby was promoted 0.15 s after the primary stood aside, and the first commit could come after 0.48 s. The rest was the old lease, which guards may hold for 0.4 s.
+
+Now a primary with the first signs of an ailment grants guards only 0.15 s at a time. At the verdict it serves until those have run out, and sends `RELEASE`. An orderly stop does the same.
+The simulation checks that no lease is cut short. A handover is still not free: statements under way fail, clients connect anew, and the old primary is rewound.
+
+## Under the main job
+
+`evidence/tidewell/slow-nodes.json` has six faults of 16 s, and three tightenings during them:
+
+```
+jq -s add workloads/evening-peak.json evidence/tidewell/slow-nodes.json > slow.json
+pmesh bench slow.json --rate 1500 --scale 0.2 --warmup 40 --drain 10
+```
+
+Before these changes, on 12 cores of a busy machine, they cost 2.3, 0.5, 10.5, 7.2, 1.0 and 5.3 s of traffic.
 ## Left
 
-- A primary with a slow link stays, as before. The least round trip that the kernel has seen might tell a link from a queue.
-- A node that is slow only in its CPU is not noticed, unless its answers are late.
-- A link that was slow from the start counts as usual.
-- A standby whose replay hangs still [holds up a failover](bugs/stalled-standby-passes-status.md).
+- A node that is slow only in its CPU is not noticed, nor is a disk whose syncs stay under 175 ms.
+- A link that was slow from the start counts as usual. One that is slow only toward clients is not seen.
+- Clients could keep connections to the standbys open, to spare a new primary their handshakes. That was not built.
 - The standby that takes over must be able to carry the load. On a tenth of the fleet, one with fewer cores than its primary could not.
