@@ -57,11 +57,12 @@ BEGIN
   RETURN current_query() || ';' || callers ~* '\minsert\M[^(;]*\mvalues\s*\(.*,\s*default\s*,';
 END $$;
 
-CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Sees to a row or a statement that no guard labelled. Gives the label for a row that is inserted.
+CREATE OR REPLACE FUNCTION pmesh.bypassed(part regclass, level text, op text, given text, former text, place tid)
+RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   mode text := current_setting('pmesh.guard', true);
-  target regclass := pmesh.root(TG_RELID);
+  target regclass := pmesh.root(part);
   own record;
   owed text;
   -- Set while a statement has inserted rows that came with labels.
@@ -69,18 +70,18 @@ DECLARE
 BEGIN
   -- The guard labels the whole table before it commits, unless its own statement labelled the row.
   IF mode IN ('wide', 'untraced') THEN
-    IF (TG_LEVEL, TG_OP) = ('ROW', 'INSERT')
-      AND (mode = 'wide' AND pg_trigger_depth() = 1 AND NEW.pmesh_label <> pmesh.unfilled()) IS NOT TRUE THEN
-      NEW.pmesh_label := '-';
+    IF (level, op) = ('ROW', 'INSERT')
+      AND (mode = 'wide' AND pg_trigger_depth() = 1 AND given <> pmesh.unfilled()) IS NOT TRUE THEN
+      given := '-';
     END IF;
-    RETURN NEW;
+    RETURN given;
   END IF;
   SELECT t.id, key, high_water, open, kind, label, pid INTO own FROM pmesh.tables t
   LEFT JOIN pmesh.declarations d ON (d.id, tbl) = (current_setting('pmesh.declaration', true), t.id)
   WHERE rel = target;
   IF NOT FOUND THEN
-    RETURN NEW;
-  ELSIF TG_OP = 'TRUNCATE' THEN
+    RETURN given;
+  ELSIF op = 'TRUNCATE' THEN
     -- It also removes rows that an old snapshot lacks. This fails if the label has risen since.
     PERFORM FROM pmesh.tables WHERE id = own.id
       AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') FOR SHARE;
@@ -90,25 +91,25 @@ BEGIN
     -- Owners have approved the table's source, which every read carries, for what such clients write.
     own.kind := 'write';
     own.label := '-';
-    IF (TG_LEVEL, TG_OP) = ('ROW', 'INSERT') THEN
-      IF pmesh.is_shifted(target, NEW.pmesh_label) THEN
+    IF (level, op) = ('ROW', 'INSERT') THEN
+      IF pmesh.is_shifted(target, given) THEN
         RAISE invalid_parameter_value USING MESSAGE =
-          format('an insert into %s gives pmesh_label a value that is no label: name the columns', TG_RELID::regclass);
+          format('an insert into %s gives pmesh_label a value that is no label: name the columns', part);
       END IF;
     END IF;
-  ELSIF (own.kind = 'write' OR (own.kind, TG_OP) IN (('load', 'INSERT'), ('correction', 'UPDATE')))
-    IS NOT TRUE OR TG_LEVEL = 'STATEMENT' AND NOT pmesh.is_connected(own.pid) THEN
+  ELSIF (own.kind = 'write' OR (own.kind, op) IN (('load', 'INSERT'), ('correction', 'UPDATE')))
+    IS NOT TRUE OR level = 'STATEMENT' AND NOT pmesh.is_connected(own.pid) THEN
     RAISE insufficient_privilege USING
-      MESSAGE = format('%s on %s past the guard needs a declared label', TG_OP, TG_RELID::regclass),
+      MESSAGE = format('%s on %s past the guard needs a declared label', op, part),
       HINT = 'Write through a guard, or run this program with ''pmesh sql write''. '
         'Under the Spring starter, set pmesh.migrations.';
   END IF;
-  IF TG_OP = 'INSERT' AND NEW.pmesh_label = pmesh.unfilled() THEN
-    NEW.pmesh_label := NULL;
+  IF op = 'INSERT' AND given = pmesh.unfilled() THEN
+    given := NULL;
   END IF;
   returned := 'pmesh.returned_' || own.id;
-  IF TG_LEVEL = 'STATEMENT' THEN
-    IF TG_OP = 'DELETE' THEN
+  IF level = 'STATEMENT' THEN
+    IF op = 'DELETE' THEN
       -- For an open table pmesh.shut does this, so that its deletes do not wait for each other.
       PERFORM pmesh.remember(names, columns, high_water) FROM pmesh.tables WHERE id = own.id AND NOT open;
     ELSIF current_setting(returned, true) = 'on' THEN
@@ -116,20 +117,35 @@ BEGIN
       PERFORM pmesh.take_back(target), set_config(returned, '', true);
     END IF;
     RETURN NULL;
-  ELSIF own.kind = 'write' AND TG_OP = 'INSERT' THEN
-    PERFORM set_config(returned, 'on', true) WHERE NEW.pmesh_label IS NOT NULL;
-    NEW.pmesh_label := pmesh.joined(coalesce(NEW.pmesh_label, own.label), own.label);
+  ELSIF own.kind = 'write' AND op = 'INSERT' THEN
+    PERFORM set_config(returned, 'on', true) WHERE given IS NOT NULL;
+    given := pmesh.joined(coalesce(given, own.label), own.label);
   ELSIF own.kind = 'write' THEN
     -- A trigger before the update could set it, but would have guards' updates lock each row twice.
-    owed := pmesh.joined(OLD.pmesh_label, NEW.pmesh_label || ',' || own.label);
-    IF NOT pmesh.covers(NEW.pmesh_label || ',-,EAA', owed) THEN
-      PERFORM pmesh.relabel(TG_RELID, NEW.ctid, owed);
+    owed := pmesh.joined(former, given || ',' || own.label);
+    IF NOT pmesh.covers(given || ',-,EAA', owed) THEN
+      PERFORM pmesh.relabel(part, place, owed);
     END IF;
   END IF;
   -- Rows from elsewhere may have labels that scans do not expect.
-  IF own.kind <> 'correction' AND NOT pmesh.covers(own.high_water || ',-,EAA', NEW.pmesh_label) THEN
+  IF own.kind <> 'correction' AND NOT pmesh.covers(own.high_water || ',-,EAA', given) THEN
     PERFORM pmesh.new_epoch();
-    PERFORM pmesh.bring(target, NEW.pmesh_label);
+    PERFORM pmesh.bring(target, given);
+  END IF;
+  RETURN given;
+END $$;
+
+-- A session compiles this anew for each trigger, and goes through all such plans whenever any table
+-- is analysed or changed. So it has as few as can be. See journal/bugs/loads-of-many-tables.md.
+CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  unused text;
+BEGIN
+  IF TG_LEVEL = 'ROW' THEN
+    NEW.pmesh_label := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NEW.pmesh_label, OLD.pmesh_label, NEW.ctid);
+  ELSE
+    unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL);
   END IF;
   RETURN NEW;
 END $$;

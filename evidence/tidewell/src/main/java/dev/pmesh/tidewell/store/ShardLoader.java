@@ -43,6 +43,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Creates one shard's tables and fills them, as an operator would. */
 public final class ShardLoader {
   private static final int TABLES_A_TRANSACTION = 200;
+  private static final int TABLES_A_CONNECTION = 100;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final Workload workload;
@@ -122,7 +123,8 @@ public final class ShardLoader {
     List<Table> small = large.getOrDefault(false, List.of());
     List<List<Table>> groups =
         new ArrayList<>(Lists.partition(large.getOrDefault(true, List.of()), 1));
-    groups.addAll(Lists.partition(small, small.size() / CORES + 1));
+    // Each table that a server process has met slows it down, so none meets many.
+    groups.addAll(Lists.partition(small, Math.min(small.size() / CORES + 1, TABLES_A_CONNECTION)));
     return groups;
   }
 
