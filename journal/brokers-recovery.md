@@ -41,4 +41,6 @@ In one recovery of 237 s of CPU, the JIT compilers took 90 s, and the threads th
 On 12 cores of a busy machine, two crashes then took 24.1 and 30.1 s. The first spent 4.3 s before Kafka started, 3.4 on the election, 2.5 on the old sessions, 2.4 on comparing logs, 5.8 on starting the last broker, and 5.7 on the sends.
 So the controller now ends the sessions of restarted nodes at once, elections time out after 0.5 s, and logs' ends are read side by side.
 
+On 32 quiet cores, in three runs each in turn, 84880290 took 25.3, 26.7 and 23.2 s, and the code with all these changes 17.7, 19.1 and 17.3 s. It also has other changes to the brokers. **The goal of 15 s is still missed.**
+
 **Left.** Kafka fences the dead brokers one by one, so the last comes back as the leader of every partition. Each fetch walks all of them, and the benchmark's producer has room for only 512 batches at a time. A class archive was not built.

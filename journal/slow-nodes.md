@@ -50,7 +50,7 @@ An answer's time includes the queues of the asker's own machine, and only a prim
 
 `LinkProbe` does that only after a slow answer. A round with any late handshake adds a point, and any other takes one. A node with six points on every link is sick. With 5% of the packets lost, nine rounds in ten are late.
 
-No node stood aside in a run on a tenth of the fleet at up to 52,000 requests/s, in which a host withheld 47% of a broker's machine. On one machine with a load of 100 to 150, the six faults below each caused one such move, and nothing else did.
+No node stood aside in a run on a tenth of the fleet at up to 52,000 requests/s, in which a host withheld 47% of a broker's machine. On one machine with a load of 100 to 150, the six faults below each caused one such move, and nothing else did. Both runs came before the next change.
 
 **"Only kernels take part" was wrong.** On three tenths of the fleet, a primary whose 8 cores were all loading tables stood aside for its links, and the run was lost. Packets there cross a tunnel in user space, which probably waited for those cores.
 So `Strain` now watches the machine. For 5 s after under 20% of its time was idle, over 10% was withheld, or its links carried over half of their peak, no link becomes sick, and a disk must be slow for 5 s.
@@ -84,6 +84,8 @@ pmesh bench slow.json --rate 1500 --scale 0.2 --warmup 40 --drain 10
 ```
 
 Before these changes, on 12 cores of a busy machine, they cost 2.3, 0.5, 10.5, 7.2, 1.0 and 5.3 s of traffic.
+After them, in one run on 32 quiet cores that were 69% idle, the primary's disk cost 0.27 s and the broker's 0.11 s, and no promise was broken. The machines differ, and the services changed too, so that is not the gain of these changes alone.
+That machine could not inject the four faults of links, so **their cost is not measured**.
 ## Left
 
 - A node that is slow only in its CPU is not noticed, nor is a disk whose syncs stay under 175 ms.
