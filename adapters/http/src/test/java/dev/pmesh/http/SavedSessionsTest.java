@@ -129,6 +129,12 @@ class SavedSessionsTest {
     }
   }
 
+  private void startWithALease() throws Exception {
+    mesh.restoreLeases();
+    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
+    context.start();
+  }
+
   private void loseTheLease() {
     mesh.dropLeases();
     await().until(() -> !web.awaitLease(Duration.ZERO));
@@ -146,9 +152,7 @@ class SavedSessionsTest {
           .contains("dark")
           .doesNotContain("faith", "quaker");
     }
-    mesh.restoreLeases();
-    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
-    context.start();
+    startWithALease();
     try (Scope task = task();
         Scope scope = web.enter("entry")) {
       HttpSession loaded = manager.findSession(id).getSession();
@@ -175,9 +179,7 @@ class SavedSessionsTest {
       context.stop();
       context.start();
     }
-    mesh.restoreLeases();
-    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
-    context.start();
+    startWithALease();
     try (Scope task = task();
         Scope scope = web.enter("entry")) {
       assertThat(manager.findSession(id).getSession().getAttribute("faith")).isEqualTo("quaker");
@@ -198,9 +200,7 @@ class SavedSessionsTest {
       assertThat(dir.resolve("matchmaking")).content(ISO_8859_1).doesNotContain("quaker");
     }
     replaceTheKey();
-    mesh.restoreLeases();
-    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
-    context.start();
+    startWithALease();
 
     try (Scope task = task();
         Scope scope = web.enter("entry")) {
