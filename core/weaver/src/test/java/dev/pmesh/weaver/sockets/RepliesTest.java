@@ -268,7 +268,10 @@ class RepliesTest {
       app.mesh.apply(
           GuardedProcess.policy("process:sleep", "matchmaking", "file:" + file, fileUse));
 
-      await().pollInSameThread().forever().until(categories, all -> all.contains("religion"));
+      await()
+          .pollInSameThread()
+          .atMost(1, TimeUnit.MINUTES)
+          .until(categories, all -> all.contains("religion"));
       if (fileUse.equals("ads")) {
         child.toHandle().onExit().get();
       } else {
