@@ -50,7 +50,7 @@ That is one pair of three. The host withheld cores from the other four runs: two
 - A stamp in the header's spare bits would spare arrays their entries. A lock moves those bits, so it was not built.
 - The kernel samples every 4 ms and not every 2, as was asked, so the first figures were half of these.
 
-## What is left
+## What was left then
 
 No method of the mesh has over 16 µs. A service wakes for one message with cold caches, so a step that takes 20 ns in a loop takes several hundred.
 
@@ -77,3 +77,75 @@ Each is one run on a busy machine.
 ## Hooks that match by name
 
 They stay for other libraries' futures, executors, queues and sinks. Those libraries are listed, and so have no barriers, and a barrier carries a label but no zone. That is argued, not tried.
+
+## The second round
+
+At 84880290 the main job's services still used 600 µs more a request than the baseline's, and nobody knew where. The folded workload ran again at 2,000 a second, with one profile of each side.
+It shows 390 µs, compilers included. The whole job has three times the JVMs, each colder, which is taken to be the rest. That was not proved.
+
+| Cause | µs | Floor, est. | Change |
+| --- | --- | --- | --- |
+| Compilers | 148 | 0 once warm | None: see below |
+| Barriers, with their look-ups of the zone | 125 | 30 | The first three rows of the next table |
+| Of those, the stand-in's meters | 11 | 0 | They are no longer woven. That is a change of the measuring, and gains a user nothing |
+| Futures, pools and queues | 45 | 15 | One custody for a zone. No search of the weak table for an object with no hash code, nor for a client's own queue |
+| The audit's and the lease's threads | 37 | 10 | |
+| gRPC's, SQL's and Kafka's guards | 47 | 20 | |
+| Collector: young pauses of 10 to 30 ms against 2.5 | 27 | 3 | The first two rows of the next table |
+| Sockets, files and timers | 25 | 8 | A flat table before the sockets' weak map, which took 5 |
+| The lease's clock | 14 | 3 | None. 11 is the boot clock through JNA, and to read it less often would weaken the lease |
+| Libraries, as a slower side batches more | -50 | | |
+
+Nearly all entries of the weak table were payloads and one `AtomicBoolean` for each event.
+
+Each change by itself, against the commit before it, in a labelled loop of a million steps. Three runs, with the versions side by side:
+
+| Change | Step | ns of the thread: before; after | ns of the collector |
+| --- | --- | --- | --- |
+| A new array is stamped only where it is given away | Encode a Kafka record | 566 to 688; 25 to 44 | 783 to 1,092; 17 to 20 |
+| An atomic has its cell in a field | Set a new flag | 396 to 430; 111 to 122 | 363 to 873; 10 to 11 |
+| A plain container is told by its header | Six reads | 82 to 146; 55 to 121 | |
+| One custody for a zone | A future with two stages | 314 to 519; 320 to 340 | 13 to 15; 9 to 10 |
+
+The last two show no gain on the thread above the noise. They are meant for cold caches, which a loop lacks. The other changes were not timed by themselves.
+
+On the whole evening peak, on 32 cores that ran nothing else, by `pmesh bench --rate 6000 --seconds 15 --warmup 45 --no-faults`, in this order:
+
+| Run | Cores withheld | p99, ms | µs: all | Services | Compilers | Young pauses: median; longest, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 157ee538, before | 24% | 457 | 2,982 | 1,616 | 530 | 22; 156 |
+| cc9553e3, after | 27% | 454 | 2,861 | 1,503 | 541 | 10; 92 |
+| Before | 23% | 490 | 3,065 | 1,667 | 556 | 22; 89 |
+| After | 3% | 89 | 3,452 | 2,034 | 356 | 4.7; 19 |
+| The baseline, at 157ee538 | 0% | 47 | 2,643 | 1,598 | 113 | 2.1; 20 |
+| After | 2% | 85 | 3,366 | 1,987 | 357 | 4.3; 14 |
+
+The host starved the first three, which therefore batched more and refused up to 0.6%. So only they compare with each other: services gained 110 to 160 µs, and pauses halved.
+No calm run has the old code. The last three give a CPU ratio of 1.27 to 1.31, and **the goal of 1.10 is missed.** In the last two, by thread:
+
+| µs a request | Baseline | Guarded |
+| --- | --- | --- |
+| gRPC's event loops, and workers | 1,079 | 1,270 |
+| Services' compilers | 96 | 280 |
+| SQL's event loop | 273 | 346 |
+| Kafka's producers; consumers | 156; 66 | 170; 87 |
+| Audit; lease; other threads of the mesh | 0; 0; 3 | 24; 19; 19 |
+| Collector | 5 | 11 |
+
+### Compilers
+
+In 15 s after 45 s at 1,500 a second, the folded services' optimising compiler wrote 2,340 KB against the baseline's 980. The mesh's own packages were about a sixth of that, and
+methods that had been compiled before 30%, against 24%. The rest is spread over gRPC, Netty and Kafka. Why those come later under the guard is not known. The guarded side has more to compile
+before them, which may be all.
+
+The first tightening was suspected again. It loads about 15 classes in a service and throws away about 4 compiled methods, where any other second has 1 to 4. That does not explain its p99.
+
+### Not built
+
+- A stamp in the object's header needs a small table of all stamps, and labels now differ by member.
+- To stamp an array wherever it is passed to plumbing would label shared constants.
+
+### What the first change gives up
+
+A woven caller stamps a new result as it gives it away. A method reference or reflection is no such caller, so what they return has no stamp of its own, and neither has a guarded client's message.
+Like a string, it then has the label of the places that it is kept in. That differs only in the [unseen places](bugs/unseen-places.md).
