@@ -25,3 +25,19 @@ A refusal over the network costs both ends about a tenth of a request, so at ten
 - **Counting any answer as a sign of room.** A handler that finds its call late fails it at once, so a server full of late calls looked quick, and refused nothing.
 - **Acting at once on any slowness.** On a tenth of the fleet, a broker was slow for 2 s and 23,000 requests were refused. A few more were refused in each of the next ten seconds, as the commonest request takes nearly a quarter of its deadline there when all is well.
   Now only a doubled rate makes it act at once, and a limit that refuses under a tenth of the calls ends.
+
+## Results
+
+Single runs on a shared machine, in requests a second. Where a figure is above the capacity, that is because a saturated service batches more.
+
+| Run | Capacity | Completed in the surge | All complete again after |
+| --- | --- | --- | --- |
+| The evening peak on 11 instances, guarded, 12 cores, at 3 times; two runs, with the throttle | About 3,500 | 3,900; 4,500 | 1 s |
+| Two plain gateways that only compute, 4 cores, at 35,000 | Over 3,500 | 5,160 | 1 s |
+
+## A restart of all services
+
+Fifteen instances were killed for 1 s on 12 cores, at 200 requests a second, once on each side. The baseline lost 11.5 s of traffic, and the mesh 40. **The goal of 5 s more is missed.**
+
+Both runs had one fix: gRPC's pauses between tries grow to two minutes, and a channel now keeps them under 2 s. The rest is the processor. A guarded instance took 14 to 23 CPU seconds for its start and a short, light run.
+Of those, 53% were the two JIT compilers, 15% the loading of classes, and 9% the agent's weaving, partly within that loading. Closing the gap would need classes that are woven and archived ahead of time, which was not built.

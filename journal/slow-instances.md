@@ -27,3 +27,5 @@ One random draw decides for all the instances that a call asks. With a draw for 
 In `TurnsTest`'s simulation, over 60% of the calls leave two instances in the first second that they are three times slower.
 
 In the next run on a tenth of the fleet, hosts withheld up to 46% of a machine of services, and 46,000 requests a second completed to 99.7%. That run also had [shared upserts](pipelined-sql.md#upserts-share-commits-too), other brokers' settings and other machines, so this change's own gain on a fleet is not measured.
+
+A further run, whose entry services no longer [refused for a hiccup](overload.md#what-failed), completed all of 40,000 a second in its second minute, with a p99 of 214 ms. Its first minute had 99.97% and 274 ms.
