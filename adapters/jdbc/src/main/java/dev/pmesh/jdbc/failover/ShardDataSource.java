@@ -1,8 +1,10 @@
 package dev.pmesh.jdbc.failover;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.failover.PrimaryFinder.Server;
 import dev.pmesh.jdbc.internal.store.Servers;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -94,16 +96,45 @@ public final class ShardDataSource extends PGSimpleDataSource {
     return state.startsWith("08") || state.startsWith("57P");
   }
 
+  private PGSimpleDataSource anyRole(int server, int connectSeconds) {
+    PGSimpleDataSource any = Servers.copy(this, server, 1);
+    any.setTargetServerType("any");
+    any.setConnectTimeout(connectSeconds);
+    any.setSocketTimeout(PATIENCE_SECONDS);
+    return any;
+  }
+
+  /**
+   * The driver gives the TLS handshake only the time for connecting. If all clients gave a busy
+   * server up so soon, their next tries would keep it busy.
+   */
+  private static Connection probe(
+      PGSimpleDataSource hasty,
+      PGSimpleDataSource patient,
+      @Nullable String user,
+      @Nullable String password)
+      throws SQLException {
+    try {
+      return hasty.getConnection(user, password);
+    } catch (SQLException e) {
+      // A server that was not reached gives 08001.
+      if ("08006".equals(e.getSQLState())
+          && Throwables.getRootCause(e) instanceof SocketTimeoutException) {
+        return patient.getConnection(user, password);
+      }
+      throw e;
+    }
+  }
+
   private synchronized Routes routes(@Nullable String user, @Nullable String password) {
     if (routes == null) {
       Map<String, Server> servers = new LinkedHashMap<>();
       Map<String, PGSimpleDataSource> asPrimary = new LinkedHashMap<>();
       for (int i = 0; i < getServerNames().length; i++) {
-        PGSimpleDataSource any = Servers.copy(this, i, 1);
-        any.setTargetServerType("any");
-        any.setConnectTimeout(1);
-        any.setSocketTimeout(PATIENCE_SECONDS);
-        Server server = new Server(() -> any.getConnection(user, password), WatchedSockets.watch());
+        PGSimpleDataSource any = anyRole(i, 1);
+        PGSimpleDataSource patient = anyRole(i, 2 * PATIENCE_SECONDS);
+        Server server =
+            new Server(() -> probe(any, patient, user, password), WatchedSockets.watch());
         PGSimpleDataSource primary = Servers.copy(this, i, 1);
         primary.setHostRecheckSeconds(0);
         primary.setSocketFactory(WatchedSockets.class.getName());
