@@ -33,6 +33,7 @@ Single runs on a shared machine, in requests a second. Where a figure is above t
 | Run | Capacity | Completed in the surge | All complete again after |
 | --- | --- | --- | --- |
 | The evening peak on 11 instances, guarded, 12 cores, at 3 times; two runs, with the throttle | About 3,500 | 3,900; 4,500 | 1 s |
+| The same with the caller's `Admission`, at 10,500; at 35,000 | All of 4,330 within their deadline | 3,550; 4,140 | 1 s |
 | Two plain gateways that only compute, 4 cores, at 35,000 | Over 3,500 | 5,160 | 1 s |
 
 ## A restart of all services

@@ -205,7 +205,7 @@ final class Instance {
             ? 1
             : warmth(now - readyNanos) / warmth(now - oldestNanos);
     double excess = pace.level() - bestOffer - SLOW;
-    return excess > 0
+    return excess > 0 && pace.isSettled()
         ? Math.min(grown, Math.max(2 * LEAST_WILLINGNESS, Math.exp(-STEEPNESS * excess)))
         : grown;
   }

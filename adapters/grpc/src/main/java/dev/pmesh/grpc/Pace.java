@@ -16,6 +16,7 @@ final class Pace {
 
   private volatile double level = Double.NaN;
   private volatile long notedNanos;
+  private int answers;
 
   static double levelOf(long nanos) {
     return Math.log((double) (nanos + SLACK_NANOS));
@@ -35,5 +36,11 @@ final class Pace {
             + Math.min(MOST_SURPRISE, answer - before)
                 * Math.max(1 / ANSWERS, Math.min(0.5, weight));
     notedNanos = now;
+    answers += isSettled() ? 0 : 1;
+  }
+
+  /** A connection's first few calls are slow, and say little. */
+  boolean isSettled() {
+    return answers >= ANSWERS / 2;
   }
 }

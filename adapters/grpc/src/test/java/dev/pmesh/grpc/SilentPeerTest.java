@@ -12,6 +12,7 @@ import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -37,13 +38,22 @@ class SilentPeerTest extends MeshFixture {
           .untilAsserted(() -> assertThat(answers(channel, 2)).contains("near", "far"));
 
       link.cut();
-      List<Rig.Inbox> both = List.of(callWithNoDeadline(channel), callWithNoDeadline(channel));
+      // The nearer instance may rightly get several calls in a row.
+      await().pollInSameThread().atMost(PATIENCE).until(() -> failsOrIsAnsweredNearby(channel));
 
-      await().atMost(PATIENCE).until(() -> both.stream().allMatch(Rig.Inbox::ended));
-      assertThat(both).flatExtracting(inbox -> inbox.messages).containsExactly("near");
-      assertThatThrownBy(() -> both.forEach(Rig.Inbox::join)).hasMessageStartingWith("UNAVAILABLE");
       assertThat(answers(channel, 10)).containsOnly("near");
     }
+  }
+
+  private static boolean failsOrIsAnsweredNearby(Channel channel) {
+    Rig.Inbox call = callWithNoDeadline(channel);
+    await().pollDelay(Duration.ZERO).atMost(PATIENCE).until(call::ended);
+    if (call.messages.isEmpty()) {
+      assertThatThrownBy(call::join).hasMessageStartingWith("UNAVAILABLE");
+      return true;
+    }
+    assertThat(call.messages).containsExactly("near");
+    return false;
   }
 
   private static Rig.Inbox callWithNoDeadline(Channel channel) {
