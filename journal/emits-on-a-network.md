@@ -46,10 +46,15 @@ Chosen: two fetchers, large packets, ParallelGC, six network threads, and writes
 - Followers' fetches stay with the handlers, since they wait for the leader's disk. One that hangs would take the network threads with it.
 - One fetcher is cheapest. But it was twice as slow [on a fleet](group-commit.md) once, and one thread then does all of a follower's work for a leader.
 
+The chosen set was not timed as a whole in the rig, nor with a throttled broker. In a second run on the fleet, writes were held for 9 to 17 ms.
+
+A producer with `home.broker` is no longer woken for a new batch while its request is out. That was not timed by itself; by a profile it can save at most 1% of the services' CPU.
+
 **Not built.**
 
 - Leaders that push. That would save about one round of the two. Kafka's checks of epochs, diverged logs and copies in sync all hang on the fetch, and would have to be made again.
 - Acknowledging with two copies of three, which alone would hide a slow follower. Kafka elects any copy in sync, so it would lose records.
+- Two requests of a connection at once. By arithmetic that saves a fifth of the median, and costs the brokers a quarter more CPU.
 - Compression. The stand-in's payloads are noise.
 
 ## Connections
