@@ -23,6 +23,7 @@ import dev.pmesh.protocol.wire.ApproveRequest;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.ConsentsGrpc;
 import dev.pmesh.protocol.wire.LeasesGrpc;
 import dev.pmesh.protocol.wire.NewVersion;
 import dev.pmesh.protocol.wire.NodeGrpc;
@@ -313,10 +314,18 @@ class AdminApiTest {
         Set.of("Discover", "Describe", "Fence", "GetPolicy", "History", "Status", "GetDirectory");
     Map<Role, Set<String>> expected =
         Map.of(
-            Role.SERVICE, Set.of("Discover", "FromWarden", "Call"),
+            Role.SERVICE,
+                Set.of(
+                    "Discover",
+                    "FromWarden",
+                    "Call",
+                    "Consents/Stamp",
+                    "Consents/Change",
+                    "Consents/Fence",
+                    "Consents/Show"),
             Role.PLAIN, Set.of(),
             Role.STORE, Set.of(),
-            Role.AUDITOR, union(reading, "Copies", "Observed"),
+            Role.AUDITOR, union(reading, "Copies", "Observed", "Consents/Show"),
             Role.OWNER, union(reading, "Copies", "Observed", "Approve", "Waive"),
             Role.OPERATOR, union(reading, "Call"),
             Role.ADMIN,
@@ -328,6 +337,13 @@ class AdminApiTest {
                     "Commit",
                     "Shadow",
                     "SetCellState",
+                    "Revoke",
+                    "AddRoots",
+                    "Consents/Stamp",
+                    "Consents/Change",
+                    "Consents/Fence",
+                    "Consents/Show",
+                    "Consents/InForce",
                     "Backup"),
             Role.CONTROL,
                 union(
@@ -345,10 +361,7 @@ class AdminApiTest {
     for (Role role : Role.values()) {
       try (Channels channels = new Channels(plane.credentials(role, "someone"))) {
         Channel root = channels.to(plane.address("c0"));
-        assertThat(
-                methods()
-                    .filter(method -> admits(root, method))
-                    .map(MethodDescriptor::getBareMethodName))
+        assertThat(methods().filter(method -> admits(root, method)).map(AdminApiTest::nameOf))
             .as(role.name())
             .containsExactlyInAnyOrderElementsOf(expected.get(role));
       }
@@ -373,9 +386,15 @@ class AdminApiTest {
     }
   }
 
+  private static String nameOf(MethodDescriptor<?, ?> method) {
+    boolean consent = ConsentsGrpc.SERVICE_NAME.equals(method.getServiceName());
+    return (consent ? "Consents/" : "") + method.getBareMethodName();
+  }
+
   private static Stream<MethodDescriptor<?, ?>> methods() {
     return Stream.of(
             AdminGrpc.getServiceDescriptor(),
+            ConsentsGrpc.getServiceDescriptor(),
             LeasesGrpc.getServiceDescriptor(),
             ConsensusGrpc.getServiceDescriptor(),
             RegistryGrpc.getServiceDescriptor(),
