@@ -7,6 +7,7 @@ import dev.pmesh.protocol.admin.ConsentClient;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** A command that commits one member's choice and waits for its fence. */
@@ -39,11 +40,13 @@ public abstract class ChoiceCommand extends AdminCommand {
   @Parameters(index = "1", paramLabel = "PURPOSE", description = "A key of the policy's 'consent'.")
   private String purpose;
 
+  @Mixin private MemberIds ids;
+
   abstract Choice choice(String member, String purpose);
 
   @Override
   int run(AdminClient admin) {
-    Choice choice = choice(member, purpose);
+    Choice choice = choice(ids.checked(member), purpose);
     ConsentClient consent = admin.consent();
     long edition = consent.commit(List.of(choice));
     long start = System.nanoTime();

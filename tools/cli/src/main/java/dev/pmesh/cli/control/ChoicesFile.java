@@ -13,12 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
 /** Reads members' choices from CSV, a row at a time. Each failure names the file and the row. */
-record ChoicesFile(Path file, char separator, Policy policy) {
+record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
   private static final List<String> COLUMNS = List.of("member", "purpose", "choice");
 
   /** Gives the number of choices. */
@@ -50,9 +51,9 @@ record ChoicesFile(Path file, char separator, Policy policy) {
 
   private static int[] positions(String[] header) {
     List<String> names = Arrays.stream(header).map(name -> name.toLowerCase(Locale.ROOT)).toList();
-    if (!names.containsAll(COLUMNS)) {
+    if (COLUMNS.stream().anyMatch(column -> Collections.frequency(names, column) != 1)) {
       throw new IllegalArgumentException(
-          "it must name the columns member, purpose and choice; see also --separator");
+          "it must name the columns member, purpose and choice, once each; see also --separator");
     }
     return COLUMNS.stream().mapToInt(names::indexOf).toArray();
   }
@@ -61,10 +62,11 @@ record ChoicesFile(Path file, char separator, Policy policy) {
     if (Arrays.stream(at).anyMatch(position -> position >= cells.length)) {
       throw new IllegalArgumentException("it has too few columns");
     }
+    String member = ids.checked(cells[at[0]]);
     Choice choice =
         switch (cells[at[2]].toLowerCase(Locale.ROOT)) {
-          case "grant" -> Choice.grant(cells[at[0]], cells[at[1]]);
-          case "withdraw" -> Choice.withdraw(cells[at[0]], cells[at[1]]);
+          case "grant" -> Choice.grant(member, cells[at[1]]);
+          case "withdraw" -> Choice.withdraw(member, cells[at[1]]);
           default ->
               throw new IllegalArgumentException(
                   "the choice is grant or withdraw, not '" + Output.printable(cells[at[2]]) + "'");

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -33,13 +34,15 @@ public final class ImportCommand extends AdminCommand {
       description = "Between columns (default: a comma).")
   private char separator;
 
+  @Mixin private MemberIds ids;
+
   private final List<Choice> pending = new ArrayList<>();
   private long done;
   private long edition;
 
   @Override
   int run(AdminClient admin) throws IOException {
-    ChoicesFile choices = new ChoicesFile(file, separator, admin.policy());
+    ChoicesFile choices = new ChoicesFile(file, separator, admin.policy(), ids);
     long total = choices.read(checked -> {});
     ConsentClient consent = admin.consent();
     choices.read(

@@ -4,6 +4,7 @@ import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.control.FenceNotes;
+import dev.pmesh.cli.control.MemberIds;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.admin.ConsentClient;
 import java.util.List;
@@ -36,13 +37,14 @@ public final class EraseCommand implements Subcommand {
   @ArgGroup(multiplicity = "1")
   private Whom whom;
 
+  @Mixin private MemberIds ids;
   @Mixin private MembersRows databases;
   @Mixin private ControlOptions control;
   @Mixin private Output output;
 
   @Override
   public Integer call() {
-    String member = whom.member;
+    String member = whom.member == null ? null : ids.checked(whom.member);
     MembersRows.Found erased;
     try (Decisions admin = new Decisions(control)) {
       ConsentClient consent = admin.consent();

@@ -24,10 +24,12 @@ public record RecordSubject(Consent consent, String by) {
       case Consent.NONE -> Subjects.NOBODY;
       case "key" -> ofText(key);
       case "key:long" ->
-          key != null && key.length == Long.BYTES ? of(Longs.fromByteArray(key)) : Subjects.UNKNOWN;
+          key != null && key.length == Long.BYTES
+              ? of(Longs.fromByteArray(key), key)
+              : Subjects.UNKNOWN;
       case "key:int" ->
           key != null && key.length == Integer.BYTES
-              ? of(Ints.fromByteArray(key))
+              ? of(Ints.fromByteArray(key), key)
               : Subjects.UNKNOWN;
       default -> {
         List<Header> found = ImmutableList.copyOf(headers.headers(Consent.header(by)));
@@ -36,8 +38,15 @@ public record RecordSubject(Consent consent, String by) {
     };
   }
 
-  private Subjects of(long id) {
-    return consent.of(Members.key(id));
+  /** A number in text can have a binary one's length, and is then of both members. */
+  private Subjects of(long id, byte[] key) {
+    Subjects binary = consent.of(Members.key(id));
+    for (byte each : key) {
+      if (each < '0' || each > '9') {
+        return binary;
+      }
+    }
+    return binary.join(ofText(key));
   }
 
   private Subjects ofText(byte @Nullable [] bytes) {
