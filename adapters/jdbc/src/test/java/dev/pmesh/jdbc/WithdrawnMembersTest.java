@@ -108,6 +108,32 @@ class WithdrawnMembersTest extends OnDatabase {
   }
 
   @Test
+  void anExportWhoseRowsNameNobodyEndsAtAWithdrawal() throws SQLException {
+    site.admin("INSERT INTO members (id, name) VALUES (4, 'Di')");
+    Connection ads = site.connection("ads");
+    ads.setAutoCommit(false);
+    for (String query :
+        List.of(
+            "SELECT DISTINCT name FROM members WHERE id > 1",
+            "SELECT max(name) OVER(ORDER BY id) FROM members WHERE id > 1",
+            "SELECT name FROM members WHERE id > 2 UNION ALL SELECT 'Bo'")) {
+      site.mesh.withdraw(1, "ads");
+      site.mesh.grant(4, "ads");
+      try (Scope zone = site.enter("ads");
+          Statement export = ads.createStatement()) {
+        export.setFetchSize(1);
+        ResultSet rows = export.executeQuery(query + " ORDER BY 1");
+        site.mesh.grant(1, "ads");
+        assertThat(rows.next() && rows.next()).isTrue();
+        site.mesh.withdraw(4, "ads");
+        assertFails("40001", rows::next);
+        assertThat(Site.rows(export.executeQuery(query + " ORDER BY 1")))
+            .containsExactly("Bo", "Cy");
+      }
+    }
+  }
+
+  @Test
   void aCarrierKnowsWhoseRowsItHasRead() throws SQLException {
     Connection app = site.connection("app");
     String pick = "INSERT INTO ads_picks VALUES (?, 'x') ON CONFLICT (id) DO UPDATE SET body = 'y'";

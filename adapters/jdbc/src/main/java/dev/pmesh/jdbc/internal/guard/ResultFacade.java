@@ -89,7 +89,7 @@ final class ResultFacade extends Facade {
         Object moved = move(method, arguments);
         while (rows.members() != null && lands(name, moved) && !consents()) {
           if (!name.equals("next") && !name.equals("previous")) {
-            throw withdrawn();
+            throw RowMembers.withdrawn(physical);
           }
           moved = move(method, arguments);
         }
@@ -132,7 +132,7 @@ final class ResultFacade extends Facade {
         if (author != null && rows.clearance().deliverAgain()) {
           author.passResult(session.readers().gate());
           if (rows.members() != null && !consents()) {
-            throw withdrawn();
+            throw RowMembers.withdrawn(physical);
           }
         }
         Object value = Getters.get(physical, column, method, arguments);
@@ -181,11 +181,6 @@ final class ResultFacade extends Facade {
 
   private static boolean lands(String move, @Nullable Object moved) {
     return Boolean.TRUE.equals(moved) && !move.startsWith("is");
-  }
-
-  private SQLException withdrawn() throws SQLException {
-    physical.close();
-    return new SQLException("a member has withdrawn consent: run the query again", "40001");
   }
 
   private boolean consents() throws SQLException {

@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,13 @@ final class RowMembers {
   private final ResultSet rows;
   private final int first;
   private final int last;
+
+  /** For rows that name nobody, the screen's exceptions when the query ran. */
+  private final long @Nullable [] exceptions;
+
+  private final boolean byDefault;
+  private final int firstPortion;
+  private long @Nullable [] compared;
   private @Nullable Screen screen;
   private long version = -1;
 
@@ -26,6 +34,26 @@ final class RowMembers {
     }
     this.last = at;
     this.first = at - count + 1;
+    this.exceptions = null;
+    this.byDefault = false;
+    this.firstPortion = 0;
+  }
+
+  /** For rows that may each be of any member whom a screen admitted. */
+  RowMembers(ResultSet rows, long[] exceptions, boolean byDefault) throws SQLException {
+    this.rows = rows;
+    this.first = 1;
+    this.last = 0;
+    this.exceptions = exceptions;
+    this.byDefault = byDefault;
+    this.compared = exceptions;
+    this.firstPortion = rows.getFetchSize();
+  }
+
+  /** Closes a result that cannot go on without a member's rows. */
+  static SQLException withdrawn(ResultSet rows) throws SQLException {
+    rows.close();
+    return new SQLException("a member has withdrawn consent: run the query again", "40001");
   }
 
   /** Null if one is not known. */
@@ -49,11 +77,30 @@ final class RowMembers {
           policy.consent().screen(readers.targets().stream().map(r -> r.under(policy)).toList());
       version = policy.version();
     }
+    // A result of one portion came whole, and would else fail by chance while others withdraw.
+    if (exceptions != null && rows.getRow() > firstPortion && !admitsAll(screen, exceptions)) {
+      throw withdrawn(rows);
+    }
     for (int column = first; column <= last; column++) {
       if (!screen.admits(rows.getLong(column))) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean admitsAll(Screen newest, long[] then) {
+    long[] now = newest.exceptions();
+    if (now != compared
+        && (newest.admitsByDefault() != byDefault
+            || !(byDefault ? includes(then, now) : includes(now, then)))) {
+      return false;
+    }
+    compared = now;
+    return true;
+  }
+
+  private static boolean includes(long[] sorted, long[] some) {
+    return Arrays.stream(some).allMatch(member -> Arrays.binarySearch(sorted, member) >= 0);
   }
 }

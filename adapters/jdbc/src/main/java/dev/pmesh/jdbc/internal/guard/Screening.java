@@ -8,6 +8,7 @@ import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Limits;
+import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /**
  * Runs a statement under a policy that asks for consent. For a reader that needs it, the rows of
@@ -32,6 +34,10 @@ final class Screening {
   private static final int FEW = 2000;
 
   private static final int TRIES = 3;
+
+  /** These lose track of a row's member, and make no aggregate of it. */
+  private static final Pattern REGROUPS =
+      Pattern.compile("(?i)\\b(select distinct|over|union|intersect|except)\\b");
 
   private final Session session;
   private final Plans plans;
@@ -81,6 +87,12 @@ final class Screening {
     }
     Plan screened = plans.screened(plan, new ScreenedForm(byRows, shown));
     session.attribute(with(screen.subjects()));
+    if (streamsUnnamedRows()) {
+      long[] exceptions = screen.exceptions();
+      boolean byDefault = screen.admitsByDefault();
+      Outcome outcome = execution.run(screened, leavingOut(exceptions, byDefault));
+      return outcome.watching(new RowMembers(rows(outcome), exceptions, byDefault));
+    }
     for (int tries = 0; tries < TRIES && (allPinned || mayTryFirst()); tries++) {
       long[] seen = refused.stream().mapToLong(member -> member).toArray();
       Outcome outcome = execution.run(screened, leavingOut(seen, true));
@@ -163,6 +175,14 @@ final class Screening {
     Map<Table, Subjects> all = new HashMap<>(known);
     byRows.keySet().forEach(scan -> all.merge(table(scan), ofRows, Subjects::join));
     return new Attribution(all, Subjects.UNKNOWN);
+  }
+
+  private boolean streamsUnnamedRows() throws SQLException {
+    return shown.isEmpty()
+        && !allPinned
+        && analysis.kind() == Kind.SELECT
+        && session.runner().streams()
+        && REGROUPS.matcher(analysis.render(Rewrite.NONE).text()).find();
   }
 
   /** Whether the server can do without a long list, as the result shows whom it must leave out. */
