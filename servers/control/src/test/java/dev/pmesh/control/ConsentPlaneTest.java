@@ -115,7 +115,22 @@ class ConsentPlaneTest extends FenceFaults {
       Restores.resume(plane, Policies.LOOSE);
       plane.admin.apply(CONSENTING);
       assertThat(consent.inForce().consent().screenFor(List.of("ads")).exceptions()).hasSize(2_993);
+
+      assertThatNewRootsAskForTheChoices(plane);
     }
+  }
+
+  private static void assertThatNewRootsAskForTheChoices(Plane plane) throws IOException {
+    for (String root : plane.roots) {
+      plane.node(root).kill();
+      Plane.wipe(plane.folder(root));
+    }
+    plane.roots.forEach(plane::start);
+    plane.awaitWhole();
+    assertThatThrownBy(() -> plane.admin.apply(CONSENTING))
+        .hasMessageContaining("pmesh consent import");
+    plane.admin.commit(CONSENTING.replace("opt_out", "opt_in"));
+    assertThat(plane.admin.consent().commit(WITHDRAW)).isGreaterThan(1);
   }
 
   private static void restore(Plane plane, Path backup) throws IOException {

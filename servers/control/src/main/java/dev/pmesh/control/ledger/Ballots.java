@@ -24,6 +24,7 @@ final class Ballots {
 
   private final Deque<StampedChoice> recent = new ArrayDeque<>();
   private final ListMultimap<Long, StampedChoice> byMember = ArrayListMultimap.create();
+  private final boolean maybeLost;
   private Choices choices;
   private Policy inForce;
   private long horizon;
@@ -32,6 +33,7 @@ final class Ballots {
   Ballots(ConsentState state, Policy policy) {
     choices = Choices.NONE.applyDelta(state.getChoices().asReadOnlyByteBuffer());
     inForce = policy.inForce(Math.max(state.getEdition(), policy.version()), choices);
+    maybeLost = state.getMaybeLost();
     horizon = state.getHorizon();
     millis = state.getMillis();
     state.getRecentList().forEach(this::remember);
@@ -47,6 +49,24 @@ final class Ballots {
 
   long millis() {
     return millis;
+  }
+
+  /** Rejects a first policy that takes members to consent whose withdrawals may have been lost. */
+  void requireChoicesFor(Policy next) {
+    var asked = next.rules().consent();
+    if (mayLackChoices()
+        && asked.names().stream().anyMatch(name -> !asked.find(name).orElseThrow().optIn())) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "these roots started empty, and lack any withdrawals that earlier ones had; write"
+                  + " opt_in in the first policy, run 'pmesh consent import' if members have chosen,"
+                  + " and then apply opt_out")
+          .asRuntimeException();
+    }
+  }
+
+  private boolean mayLackChoices() {
+    return maybeLost && inForce.version() == 0;
   }
 
   /** Begins an edition. A resume's version is past all that was lost, editions included. */
@@ -101,6 +121,9 @@ final class Ballots {
   }
 
   void save(RootState.Builder state) {
+    if (mayLackChoices()) {
+      state.getConsentBuilder().setMaybeLost(true);
+    }
     if (!recent.isEmpty() || inForce.edition() != inForce.version()) {
       state
           .getConsentBuilder()

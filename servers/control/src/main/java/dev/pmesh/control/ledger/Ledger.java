@@ -321,6 +321,7 @@ public final class Ledger {
       throw Seeds.suspended();
     }
     Policy next = view.policy.applyDelta(version.getDelta().toByteArray());
+    ballots.requireChoicesFor(next);
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
     if (view.suspended) {
       records.doubtAll();

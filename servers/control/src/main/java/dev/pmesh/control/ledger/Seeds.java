@@ -31,6 +31,9 @@ public final class Seeds {
       revision = Math.max(revision, founding.getGroup().getEpoch());
       directory.setRestored(revision);
     }
+    if (anew && !founding.getFirstUse()) {
+      seed.getConsentBuilder().setMaybeLost(true);
+    }
     if (founding.getLossy() && !(anew && founding.getFirstUse())) {
       seed.setLongestTermMillis(Math.max(seed.getLongestTermMillis(), longestTerm.toMillis()));
       long reserve = Math.max(directory.getReserveMillis(), founding.getReserveMillis());
