@@ -89,6 +89,36 @@ class MembersRecordsTest extends KafkaScenario {
   }
 
   @Test
+  void whatABatchQueuesIsAnAggregateOnlyInATopicOfAggregates() {
+    mesh.apply(POLICY + "consent: {ads: opt_out}");
+    var out = producer("worker");
+    for (int members : List.of(9, 2)) {
+      try (Scope scope = zone("worker")) {
+        for (int id = 0; id < members; id++) {
+          Zone.current().join(mesh.enforcer("worker").consent().of(id), "profiles");
+        }
+        var unused = out.send(new ProducerRecord<>(events, "key", "of " + members));
+      }
+    }
+    mesh.withdraw(7, "ads");
+    expect(watch("ads", events), "of 2 []");
+
+    nameMembersBy("aggregates");
+    readAgainAsAds();
+    expect(seen, "of 9", "of 2");
+  }
+
+  @Test
+  void digitsThatPassForABinaryNumberAreStillHers() {
+    nameMembersBy("key:long");
+    mesh.withdraw(12345678, "ads");
+    for (String key : List.of("12345678", "12345679")) {
+      emit(new ProducerRecord<>(events, key, key));
+    }
+    expect(watch("ads", events), "12345679 []");
+  }
+
+  @Test
   void aRecordWhoseMemberCannotBeReadIsOfUnknownMembers() {
     nameMembersBy("key");
     for (String key : new String[] {null, SEVEN_AS_A_LONG, "\"7\"", "8"}) {
@@ -111,13 +141,17 @@ class MembersRecordsTest extends KafkaScenario {
     expect(watch("ads", events), "key 8 []", "key 9 []");
 
     nameMembersBy("member");
+    readAgainAsAds();
+    expect(seen, "key 7", "key 9");
+  }
+
+  private void readAgainAsAds() {
     closing(
         kafka("ads")
             .consumer(group("ads", events) + ".again", READ, READ)
             .topics(events)
             .settings(QUICK)
             .start(record -> seen.add(record.value())));
-    expect(seen, "key 7", "key 9");
   }
 
   @Test

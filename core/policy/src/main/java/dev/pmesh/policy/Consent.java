@@ -20,6 +20,9 @@ public final class Consent {
   /** The {@link #subject} of a store that holds no member's data. */
   public static final String NONE = "none";
 
+  /** The {@link #subject} of a topic whose records are each made of many members' data. */
+  public static final String AGGREGATES = "aggregates";
+
   /** How the {@link Destination#rule} of each block for consent starts. */
   public static final String RULE = "consent/";
 

@@ -73,6 +73,14 @@ public final class Label {
     return subjects == null ? this : about(Subjects.UNKNOWN);
   }
 
+  /**
+   * The label of one item that was made under this one. It may be any one member's of a crowd, and
+   * so is no aggregate.
+   */
+  public Label singledOut() {
+    return subjects != null && subjects.crowd ? anonymous() : this;
+  }
+
   /** Only its categories and purposes, for counts and records. It need not cover this label. */
   public Label withoutSubjects() {
     return subjects == null ? this : new Label(categories, occupied, declared, null);

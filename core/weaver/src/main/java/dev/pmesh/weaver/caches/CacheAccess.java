@@ -4,7 +4,9 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Verdict;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
 import java.lang.StackWalker.StackFrame;
@@ -105,8 +107,22 @@ public final class CacheAccess {
     if (ledger == null || Custody.covers(ledger.whole())) {
       return null;
     }
-    Label label = ledger.labelOf(key, value);
+    Label label = ofOneKey(ledger.labelOf(key, value));
     return Custody.covers(label) ? null : label;
+  }
+
+  /**
+   * The label of what is found under one key, which is no aggregate. A service that needs consent
+   * itself has had that data already, and could not read its own entries otherwise.
+   */
+  @SuppressWarnings("ReferenceEquality") // It only saves a check.
+  public static Label ofOneKey(Label written) {
+    Label single = written.singledOut();
+    Zone zone = single == written ? null : Custody.peekZone();
+    return zone == null
+            || zone.gate().self().under(zone.gate().lastPolicy()).check(single) == Verdict.ALLOW
+        ? single
+        : written;
   }
 
   public static void require(Label label) {

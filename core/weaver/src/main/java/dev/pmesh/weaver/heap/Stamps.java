@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.caches.CacheAccess;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,16 @@ final class Stamps {
 
   static @Nullable Stamp ofKey(Object map, @Nullable Object key) {
     Cell cell = Cells.find(map);
-    return cell == null ? null : cell.ofKey(Objects.hashCode(key));
+    Stamp written = cell == null ? null : cell.ofKey(Objects.hashCode(key));
+    Stamp all = written;
+    for (Stamp each = written; each != null; each = each.next()) {
+      Label single = CacheAccess.ofOneKey(each.label());
+      // A request may use a map of its own to make an aggregate.
+      if (!single.equals(each.label()) && each.request() != Actor.request(Custody.peekZone())) {
+        all = new Stamp(each.site(), single, each.request(), all);
+      }
+    }
+    return all;
   }
 
   static @Nullable Stamp ofAll(Object holder) {

@@ -37,25 +37,30 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
    *
    * @param source the label of everything in the topic, if the policy gives one
    * @param subject what names the member of each record, if anything does
+   * @param aggregates whether a record may be an aggregate of its writer's members
    */
   public record Rules(
       Destination destination,
       @Nullable Label source,
       Consent consent,
-      @Nullable RecordSubject subject) {
+      @Nullable RecordSubject subject,
+      boolean aggregates) {
 
     /** The label under which a record is read: its own, and the topic's. */
     public Label onRead(Label own, byte @Nullable [] key, Headers headers) {
       Label label = source == null ? own : own.join(source);
       if (subject == null && consent.isUsed()) {
-        return label.about(consent.again(label.subjects()));
+        label = label.about(consent.again(label.subjects()));
       }
       return onWrite(label, key, headers);
     }
 
     /** The label under which a record is checked. It is its member's, whoever writes it. */
     public Label onWrite(Label writers, byte @Nullable [] key, Headers headers) {
-      return subject == null ? writers : writers.about(subject.of(key, headers));
+      if (subject == null) {
+        return aggregates ? writers : writers.singledOut();
+      }
+      return writers.about(subject.of(key, headers));
     }
 
     /** What a record's header holds of a label. Readers find a named member by themselves. */
@@ -111,14 +116,13 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
 
   @Override
   protected Rules lookUp(Policy policy) {
+    String by = policy.consent().subject(qualified).orElse(null);
+    boolean aggregates = Consent.AGGREGATES.equals(by);
     return new Rules(
         policy.destination(qualified),
         policy.source(Qualifier.TOPIC, name).orElse(null),
         policy.consent(),
-        policy
-            .consent()
-            .subject(qualified)
-            .map(by -> new RecordSubject(policy.consent(), by))
-            .orElse(null));
+        by == null || aggregates ? null : new RecordSubject(policy.consent(), by),
+        aggregates);
   }
 }

@@ -1,0 +1,67 @@
+package dev.pmesh.weaver.heap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.weaver.MeshFixture;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a request leaves in memory that has read more members than a label names. */
+class EntriesOfABatchTest extends MeshFixture {
+  private String total = "";
+
+  @BeforeEach
+  void askConsent() {
+    mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {home: none}\n");
+  }
+
+  @Test
+  void whatIsFoundByAKeyIsNoAggregate() {
+    for (Map<Integer, String> cache :
+        List.<Map<Integer, String>>of(
+            Caffeine.newBuilder().<Integer, String>build().asMap(),
+            CacheBuilder.newBuilder().<Integer, String>build().asMap(),
+            new ConcurrentHashMap<>())) {
+      mesh.grant(7, "ads");
+      assertThat(reachesAds(enforcer, 9, () -> cache.put(7, "hers"))).isTrue();
+      assertThat(reachesAds(enforcer, 2, () -> cache.put(1, "his"))).isTrue();
+      assertThat(reachesAds(mesh.enforcer("ads"), 0, () -> cache.get(7))).isTrue();
+      mesh.withdraw(7, "ads");
+      assertThat(reachesAds(enforcer, 0, () -> cache.get(7))).isFalse();
+      assertThat(reachesAds(enforcer, 0, () -> cache.get(1))).isTrue();
+    }
+  }
+
+  @Test
+  void aSumThatWasMadeWithAMapOfItsOwnIsOne() {
+    Supplier<String> sum =
+        () -> {
+          Map<String, Integer> counts = new ConcurrentHashMap<>();
+          counts.put("Oslo", 9);
+          total = "Oslo has " + counts.get("Oslo");
+          return total;
+        };
+    assertThat(reachesAds(enforcer, 9, sum)).isTrue();
+    mesh.withdraw(7, "ads");
+    assertThat(reachesAds(enforcer, 0, () -> total)).isTrue();
+  }
+
+  private static boolean reachesAds(Enforcer service, int members, Supplier<?> work) {
+    try (Scope request = service.enter("home")) {
+      for (int id = 0; id < members; id++) {
+        Zone.current().join(service.consent().of(id), "profiles");
+      }
+      var unused = work.get();
+      return service.gate().trySend(Zone.current(), service.gate().target("ad-log")) == null;
+    }
+  }
+}
