@@ -45,3 +45,5 @@ The first attempt, at e794b426 on 596 cores, ended while the tables were loading
 
 - **A primary stood aside for slow links,** while all its cores were busy with `COPY` on a host that withheld some. Links were judged by the kernels' handshakes, which we had thought that load cannot delay. On that network they cross a tunnel in user space.
 - **The warehouse's 7,500 tables had not loaded after 190 s,** where 2,500 take 60. I should have loaded that shard on one machine first.
+
+A busy machine now blames no link. PostgreSQL had compiled one trigger's function anew for each table, and those tables now load in 70 s on a busy machine. The question stands.
