@@ -105,10 +105,12 @@ FOR EACH ROW EXECUTE FUNCTION pmesh.on_new_past();
 ALTER TABLE pmesh.tables ENABLE ALWAYS TRIGGER passport;
 
 -- Whether an empty table has its comment from one that is still here, as LIKE would give it.
+-- A detached partition has that too, but also its trigger.
 CREATE OR REPLACE FUNCTION pmesh.is_made_like_another(target regclass, passport jsonb)
 RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT NOT passport -> 'names' ? pmesh.name_of(target) AND EXISTS (SELECT FROM pmesh.tables
-    WHERE names && ARRAY[passport -> 'names' ->> 0] AND pmesh.passport(rel) = passport) $$;
+    WHERE names && ARRAY[passport -> 'names' ->> 0] AND pmesh.passport(rel) = passport)
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'pmesh_bypass' AND tgnargs > 0) $$;
 
 -- Has a table that was just admitted read under all that its namesakes have held. One that came with
 -- a label column is one of them, so it also gets their names and those of their columns.

@@ -160,12 +160,42 @@ class EffectsTest extends OnDatabase {
             "PERFORM set_config('a.b', NEW.body, false)",
             "NEW.pmesh_label := '-'",
             "INSERT INTO ads_picks SELECT NEW.*, 1",
+            "BEGIN INSERT INTO ads_picks (id) VALUES (1); EXCEPTION WHEN others THEN NEW.n := 2; END",
+            "BEGIN PERFORM FROM members FOR SHARE NOWAIT; EXCEPTION WHEN others THEN NEW.n := 2; END",
+            "SELECT id INTO NEW.n FROM members FOR UPDATE SKIP LOCKED",
             "PERFORM FROM pg_stat_activity")) {
       site.admin(trigger("BEFORE UPDATE", body + "; RETURN NEW"));
       assertThatThrownBy(() -> site.write("UPDATE notes SET n = 1"), body)
           .hasMessageContaining("cannot be traced");
     }
     assertThat(site.write("INSERT INTO notes (id) VALUES (1)").rows()).containsExactly("1");
+  }
+
+  @Test
+  void aTriggerThatOnlyComputesMayCatchErrors() throws SQLException {
+    site.admin(
+        trigger(
+            "BEFORE INSERT",
+            "NEW.n := NEW.body; RETURN NEW; EXCEPTION WHEN others THEN RETURN NEW"));
+    assertThat(site.ask("ads", "INSERT INTO notes VALUES (1, '7'), (2, 'x') RETURNING n").rows())
+        .containsExactly("7", "0");
+  }
+
+  @Test
+  void aCopyOfAWholeRowPutsItsLabelInNoOtherColumn() throws SQLException {
+    site.create(
+        "CREATE TABLE t_log (op text, id bigint, body text, n int);"
+            + "CREATE TABLE t_wide (id bigint, body text, n int, remark text);"
+            + trigger(
+                "AFTER INSERT", "INSERT INTO t_log SELECT left(TG_OP, 1), NEW.*; RETURN NULL"));
+    site.write("INSERT INTO notes VALUES (1, 'a')");
+    assertThat(site.ask("ads", "TABLE t_log").rows()).containsExactly("I|1|a|0");
+
+    for (String row : List.of("VALUES (NEW.*)", "SELECT NEW.*", "SELECT (NEW).*")) {
+      site.admin(trigger("AFTER INSERT", "INSERT INTO t_wide " + row + "; RETURN NULL"));
+      assertThatThrownBy(() -> site.write("INSERT INTO notes VALUES (2, 'b')"), row)
+          .hasMessageContaining("name the columns");
+    }
   }
 
   private static String trigger(String when, String body) {

@@ -2,6 +2,7 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
@@ -16,6 +17,7 @@ class OrdinarySqlTest extends OnDatabase {
 
   @Test
   void aMergeGivesItsTableTheLabelOfAllThatItRead() throws SQLException {
+    assumeTrue(Integer.parseInt(site.admin("SHOW server_version_num").get(0)) >= 150000);
     String merge =
         """
         MERGE INTO %s n USING members m ON n.id = m.id
@@ -90,6 +92,20 @@ class OrdinarySqlTest extends OnDatabase {
   }
 
   @Test
+  void alsoOneThatWasEmptied() throws SQLException {
+    site.create(
+        """
+        CREATE TABLE t_log (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE t_log_1 PARTITION OF t_log DEFAULT""");
+    site.write("INSERT INTO t_log VALUES (1)");
+    site.write("DELETE FROM t_log", "religion");
+    site.create(
+        "ALTER TABLE t_log DETACH PARTITION t_log_1; CREATE TABLE t_like (LIKE t_log INCLUDING ALL)");
+    assertThat(site.labelOf("t_log_1", 1)).containsExactly("religion");
+    assertThat(site.labelOf("t_like", 1)).isEmpty();
+  }
+
+  @Test
   void whatSeesTheLocksOfOthersHasTheirLabel() throws SQLException {
     site.write("INSERT INTO notes (id) VALUES (1), (2), (3)");
     String next = "SELECT id FROM notes WHERE n = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
@@ -124,6 +140,9 @@ class OrdinarySqlTest extends OnDatabase {
     assertThat(site.ask("app", show).rows()).containsExactly("5min");
     assertThatThrownBy(() -> site.write("SET statement_timeout = 999999", "religion"))
         .hasMessageContaining("SET LOCAL");
+    site.write("BEGIN");
+    assertFails("42000", () -> site.write("SET statement_timeout = '7min'"));
+    site.write("ROLLBACK");
     site.write("BEGIN");
     site.write("SET LOCAL statement_timeout = '6min'", "religion");
     assertThat(site.write(show)).isEqualTo(answer("6min", "religion"));

@@ -64,6 +64,26 @@ class PoolerTest extends OnDatabase {
   }
 
   @Test
+  void cascadesAndTriggersKeepTheirLabelsAndLeaveNothingBehind() throws SQLException {
+    site.create(
+        """
+        CREATE TABLE t_posts (id bigint PRIMARY KEY REFERENCES members ON DELETE CASCADE);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO notes (id) VALUES (OLD.id); RETURN NULL; END';
+        CREATE TRIGGER t AFTER DELETE ON t_posts FOR EACH ROW EXECUTE FUNCTION f()""");
+    List<String> before = statesOfSessions();
+    try (Connection connection = guarded.getConnection();
+        Scope zone = site.enter("app")) {
+      Site.run(connection, "WITH w AS (INSERT INTO t_posts VALUES (1), (2)) SELECT 1");
+      Site.run(connection, "DELETE FROM members WHERE faith = 'quaker'");
+    }
+    assertThat(statesOfSessions()).isEqualTo(before);
+    assertThat(site.admin("SELECT id FROM notes")).containsExactly("1");
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.labelOf("t_posts", 1)).contains("religion");
+  }
+
+  @Test
   void guardLeavesNothingInTheSessions() throws SQLException {
     List<String> before = statesOfSessions();
     try (Connection connection = guarded.getConnection();

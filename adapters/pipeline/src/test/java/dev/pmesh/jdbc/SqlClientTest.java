@@ -183,6 +183,28 @@ class SqlClientTest extends OnDatabase {
   }
 
   @Test
+  void anUpsertThatFailsNeitherUndoesNorRepeatsTheOthers() throws Exception {
+    String count =
+        "INSERT INTO notes (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = notes.n + excluded.n";
+    warm();
+    clients.ask("app", count, 1000L, 0).get();
+    List<CompletableFuture<Answer>> writes =
+        LongStream.range(0, 200)
+            .mapToObj(i -> clients.ask("app", count, 2000 + i % 100, i == 150 ? null : 1))
+            .toList();
+    for (int i = 0; i < writes.size(); i++) {
+      if (i == 150) {
+        assertThat(Clients.failureOf(writes.get(i)))
+            .hasFieldOrPropertyWithValue("SQLState", "23502");
+      } else {
+        writes.get(i).get();
+      }
+    }
+    assertThat(site.admin("SELECT sum(n), max(n) FROM notes WHERE id >= 2000"))
+        .containsExactly("199|2");
+  }
+
+  @Test
   void aBlockIsRecordedBeforeItIsToldAndHoldsUpNoOtherRead() throws Exception {
     warm();
     clients.put(1, "quaker", "religion").get();

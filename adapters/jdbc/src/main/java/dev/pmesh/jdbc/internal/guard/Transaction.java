@@ -172,6 +172,10 @@ final class Transaction {
       settings = settings.join(session.readers().gate().zone().label());
     } else if (Zone.find().filter(zone -> !zone.label().equals(Label.PUBLIC)).isPresent()) {
       throw new SQLException("SET in a zone with a label cannot be traced: use SET LOCAL", "42000");
+    } else if (!isAbsent()) {
+      // It would tell whether the transaction was committed.
+      throw new SQLException(
+          "SET in a transaction cannot be traced: use SET LOCAL, or autocommit", "42000");
     }
   }
 

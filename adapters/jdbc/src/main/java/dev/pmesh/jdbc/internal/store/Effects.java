@@ -278,13 +278,22 @@ public final class Effects {
     }
     for (Routine.Write write : routine.writes) {
       for (Table target : targets(write)) {
-        if (write.positional() && (write.spreads() || !target.labelIsLast())) {
+        boolean shifts =
+            write.spreads()
+                || (write.beforeRow() >= 0 && !linesUp(write.beforeRow(), table, target));
+        if (write.positional() && (shifts || !target.labelIsLast())) {
           throw trigger.refusal(table, "name the columns of its insert into " + target.name());
         }
         write(target, write.kind(), write.columns(), Manner.ANY, read);
       }
     }
     return routine;
+  }
+
+  /** Whether some values and a whole row of one table fill just the other's own columns. */
+  private static boolean linesUp(int values, Table from, Table to) {
+    return from.labelIsLast()
+        && values + from.relation().columns().size() == to.relation().columns().size();
   }
 
   /** The statement is parsed under that path too, and may then find other operators. */

@@ -79,7 +79,7 @@ record Reactions(List<Trigger> triggers, List<ForeignKey> keys) {
       if (unruly) {
         flaw = Optional.of("it is a constraint trigger that is deferrable or fires on updates");
       } else if (symbol.isEmpty()) {
-        flaw = purity.read(access, function, routine);
+        flaw = purity.read(access, function, routine).or(routine::hiddenConflict);
       } else if (symbol.matches("moddatetime|tsvector_update_trigger_by(id|column)")
           && !String.join("", arguments).contains("\\")) {
         // These set the first column that they are given from the others.

@@ -10,6 +10,7 @@ import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,16 +30,23 @@ final class Routine {
       Vocabulary.words("begin declare then else loop >>");
   private static final Set<String> BEFORE_TARGETS = Vocabulary.words("into strict for foreach");
   private static final Set<String> AFTER_A_STAR = Vocabulary.words("from into ,");
+  private static final Set<String> LOCKS = Vocabulary.words("update no share key");
 
   /**
    * One of its writes.
    *
    * @param columns those that an update may set
    * @param positional whether it is an insert that names no columns
+   * @param beforeRow how many values precede {@code NEW.*} or {@code OLD.*}, or -1 with neither
    * @param spreads whether values follow a star, which brings a row's label along
    */
   record Write(
-      List<String> table, Kind kind, Set<String> columns, boolean positional, boolean spreads) {}
+      List<String> table,
+      Kind kind,
+      Set<String> columns,
+      boolean positional,
+      int beforeRow,
+      boolean spreads) {}
 
   final List<Write> writes = new ArrayList<>();
 
@@ -52,6 +60,9 @@ final class Routine {
   private final Set<String> fieldsRead = new HashSet<>();
   private final Set<String> fieldsSet = new HashSet<>();
   private final Set<String> results = new HashSet<>();
+  private boolean catches;
+  private boolean locks;
+  private boolean skipsLocked;
 
   /** Only the trigger's own function has NEW and OLD. */
   void add(FunctionBody body, boolean own) {
@@ -62,6 +73,9 @@ final class Routine {
         if (own) {
           noteRow(statement, at);
         }
+        catches |= statement.is(at, "exception", "when");
+        locks |= statement.is(at, "for") && LOCKS.contains(statement.get(at + 1).text());
+        skipsLocked |= statement.is(at, "skip", "locked");
         namesOwnObjects |= statement.get(at).isText() || statement.is(at, "collate");
       }
       if (has(statement, "from", "table", "update", "insert", "merge")) {
@@ -69,6 +83,16 @@ final class Routine {
       }
     }
     bodies.add(body);
+  }
+
+  /** How it could go on after a conflict, whose label only an error carries. */
+  Optional<String> hiddenConflict() {
+    if (skipsLocked) {
+      return Optional.of("it uses SKIP LOCKED");
+    }
+    return catches && (locks || !writes.isEmpty())
+        ? Optional.of("it catches errors, and writes or locks rows: use ON CONFLICT")
+        : Optional.empty();
   }
 
   /** The columns of NEW and OLD that it reads. */
@@ -170,18 +194,34 @@ final class Routine {
       boolean listed =
           tokens.is(list, "(") && (tokens.is(list + 2, ",") || tokens.is(list + 2, ")"));
       boolean spreads = IntStream.range(list, rest.to()).anyMatch(i -> tokens.is(i, "*", ","));
-      writes.add(new Write(table, Kind.INSERT, Set.of(), !listed, spreads));
+      writes.add(
+          new Write(
+              table, Kind.INSERT, Set.of(), !listed, beforeRow(tokens, list, rest.to()), spreads));
     }
     if (inserts && !has(tokens, "conflict", "returning")) {
       inserted.add(tokens.get(rest.from() - 1));
     }
     if (updates || merges || (inserts && has(tokens, "update"))) {
       Span set = updates ? new Span(rest.from(), tokens.find(rest, "where")) : rest;
-      writes.add(new Write(table, Kind.UPDATE, names(tokens, set), false, false));
+      writes.add(new Write(table, Kind.UPDATE, names(tokens, set), false, -1, false));
     }
     if (deletes || merges) {
-      writes.add(new Write(table, Kind.DELETE, Set.of(), false, false));
+      writes.add(new Write(table, Kind.DELETE, Set.of(), false, -1, false));
     }
+  }
+
+  private static int beforeRow(Tokens tokens, int from, int to) {
+    int values = 0;
+    for (int at = from; at < to; at = tokens.partner(at) + 1) {
+      if (tokens.is(at, "(") && (at == from || tokens.is(at - 1, "values"))) {
+        return beforeRow(tokens, at + 1, tokens.partner(at));
+      } else if (tokens.is(at, ".", "*") && (isRow(tokens, at - 1) || isRow(tokens, at - 2))) {
+        return values;
+      } else if (tokens.is(at, ",")) {
+        values++;
+      }
+    }
+    return -1;
   }
 
   private void noteRow(Tokens tokens, int at) {
