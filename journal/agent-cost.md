@@ -145,7 +145,6 @@ The first tightening was suspected again. It loads about 15 classes in a service
 - A stamp in the object's header needs a small table of all stamps, and labels now differ by member.
 - To stamp an array wherever it is passed to plumbing would label shared constants.
 
-### What the first change gives up
+### The first change was taken back
 
-A woven caller stamps a new result as it gives it away. A method reference or reflection is no such caller, so what they return has no stamp of its own, and neither has a guarded client's message.
-Like a string, it then has the label of the places that it is kept in. That differs only in the [unseen places](bugs/unseen-places.md).
+"Stamp a new array only where it is given away" [lost labels](bugs/fresh-array-given-away.md). The runs marked "after" had it, so they understate today's pauses and CPU.

@@ -6,6 +6,7 @@
 
 **Fix.** What a method returns or gives away at any point is not followed through calls, and so has its barriers again. That costs an entry in the weak table for each such array, and was not timed. The test is `WeakTableTest.whatItsMakerGivesAwayStillDoes`.
 
-Those entries were [most of the pauses](../agent-cost.md#the-second-round). Now the last woven caller sets the stamp, as it gives the array to anything but a guarded client.
+Those entries were [most of the pauses](../agent-cost.md#the-second-round). So the stamp was left to the last woven caller, and the bug came back: for an array from a method reference or reflection, and for one in a `ProducerRecord`.
+Found by an independent tester (a model). That change was taken back. The test is `aResultHasItsStampHoweverItReachesPlumbing`.
 
 As before, a string, or an array that no barrier wrote, such as that of `getBytes`, had no label in such a place: see [unseen-places](unseen-places.md).

@@ -48,7 +48,7 @@ final class Body {
     this.method = method;
     this.loader = loader;
     this.ownLocals = method.maxLocals;
-    @Nullable Frame<BasicValue>[] states = Origins.of(owner, method, loader);
+    @Nullable Frame<BasicValue>[] states = Origins.of(owner.name, method, loader);
     int index = 0;
     int line = 0;
     for (AbstractInsnNode code : method.instructions) {
@@ -79,11 +79,6 @@ final class Body {
   /** Whether no other code has the object, so that it needs no barrier. */
   boolean isPrivate(BasicValue value) {
     return Origins.isUnderConstruction(value) || (!changesZone && Origins.isNew(value));
-  }
-
-  /** Whether no other code has the result of a call. */
-  boolean keepsPrivate(Step call) {
-    return isPrivate(steps.get(steps.indexOf(call) + 1).operand(0));
   }
 
   boolean isConstructor() {

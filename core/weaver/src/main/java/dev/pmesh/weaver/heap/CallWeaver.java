@@ -54,10 +54,6 @@ final class CallWeaver {
   }
 
   static void weave(Body body, Body.Step step, Site.Position position) {
-    if (step.code() instanceof MethodInsnNode call && owesAStamp(body, step, call)) {
-      Site site = new Site(position, "the result of " + call.name, call.owner);
-      body.after(step, Code.of(Code.op(DUP), Code.site(site), Code.hook("writeArgument")));
-    }
     if (step.code() instanceof MethodInsnNode call && leavesWovenCode(call, body.loader)) {
       new CallWeaver(body, step, position, call).weave();
     } else if (step.code() instanceof InvokeDynamicInsnNode join
@@ -69,13 +65,6 @@ final class CallWeaver {
               new MethodInsnNode(INVOKESTATIC, join.bsm.getOwner(), join.name, join.desc))
           .weave();
     }
-  }
-
-  /** A woven method may leave the stamp of its new result to a caller that gives that away. */
-  private static boolean owesAStamp(Body body, Body.Step step, MethodInsnNode call) {
-    return Callees.makes(call, body.loader, 0)
-        && Outline.of(call.owner, body.loader) != null
-        && !body.keepsPrivate(step);
   }
 
   private void weave() {

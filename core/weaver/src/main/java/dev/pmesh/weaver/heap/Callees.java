@@ -3,8 +3,6 @@ package dev.pmesh.weaver.heap;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
-import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.weaver.authors.Treatment;
@@ -27,7 +25,7 @@ final class Callees {
   /** In place of an argument's position, to ask about the result. */
   static final int RESULT = -1;
 
-  private static final int MAX_DEPTH = 4;
+  private static final int MAX_DEPTH = 3;
   private static final Pattern NEEDS_A_CELL =
       Pattern.compile("\\[[^L\\[]|Ljava/(nio/\\w*Buffer|lang/StringBuilder);");
   private static final Pattern BORROWS =
@@ -38,11 +36,6 @@ final class Callees {
       Pattern.compile(
           "java/lang/String.(getBytes|toCharArray|split)|java/nio/\\w+Buffer.allocate(Direct)?"
               + "|java/util/Arrays.copyOf(Range)?|\\[.*\\.clone");
-  private static final Pattern SENDS =
-      Pattern.compile(
-          "org/apache/kafka/clients/producer/ProducerRecord|dev/pmesh/exits/FileSink"
-              + "|io/grpc/((Client|Server)Call|stub/(ClientCalls|\\w*StreamObserver))");
-
   private static final Map<ClassLoader, Map<String, Boolean>> KNOWN =
       new MapMaker().weakKeys().makeMap();
 
@@ -59,27 +52,10 @@ final class Callees {
         && staysPrivate(call, argument, loader, depth);
   }
 
-  /** Whether the method only calls an argument, or hands it on with its caller's label. */
-  static boolean onlyCalls(MethodInsnNode call, int argument, ClassLoader loader, int depth) {
-    return argument >= 0
-        && !call.owner.startsWith("java/")
-        && staysPrivate(call, argument, loader, depth);
-  }
-
-  /** Whether the arguments are a guarded client's message, which has the label of its sender. */
-  static boolean sends(MethodInsnNode call) {
-    return SENDS.matcher(call.owner).matches();
-  }
-
-  /** Whether each call of the method names it, and so finds that it {@link #makes} its result. */
-  static boolean isKnownToMake(ClassNode owner, MethodNode method, ClassLoader loader) {
-    boolean overridesNothing =
-        (method.access & ACC_STATIC) != 0
-            || (owner.interfaces.isEmpty() && owner.superName.matches("java/lang/(Object|Record)"));
-    return (method.access & ACC_SYNTHETIC) == 0
-        && ((method.access & ACC_PRIVATE) != 0
-            || ((owner.access & ACC_FINAL) != 0 && overridesNothing))
-        && makes(new MethodInsnNode(INVOKESTATIC, owner.name, method.name, method.desc), loader, 0);
+  /** Whether the method does nothing with its last argument but call it. */
+  static boolean onlyCalls(MethodInsnNode call, ClassLoader loader) {
+    int count = Type.getArgumentTypes(call.desc).length;
+    return count > 0 && !call.owner.startsWith("java/") && staysPrivate(call, count - 1, loader, 0);
   }
 
   /** Whether no other code has the result. */
@@ -91,7 +67,7 @@ final class Callees {
     return needsACell(result) && staysPrivate(call, RESULT, loader, depth);
   }
 
-  static boolean needsACell(Type type) {
+  private static boolean needsACell(Type type) {
     return Code.isReference(type) && NEEDS_A_CELL.matcher(type.getDescriptor()).matches();
   }
 
@@ -101,8 +77,7 @@ final class Callees {
       return false;
     }
     Map<String, Boolean> known = KNOWN.computeIfAbsent(loader, first -> new ConcurrentHashMap<>());
-    // With the depth, so that a method and its callers get the same answer in any order.
-    String question = call.owner + "." + call.name + call.desc + argument + " " + depth;
+    String question = call.owner + "." + call.name + call.desc + argument;
     Boolean answer = known.get(question);
     if (answer == null) {
       MethodNode method = fixedTarget(call, loader);

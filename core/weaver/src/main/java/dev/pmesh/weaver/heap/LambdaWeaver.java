@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -20,11 +19,6 @@ final class LambdaWeaver {
       Pattern.compile("java/util/.*|java/lang/(Iterable|Thread).*|dev/pmesh/enforcer/.*");
 
   private LambdaWeaver() {}
-
-  static boolean carriesItsLabel(AbstractInsnNode lambda) {
-    return Code.next(lambda) instanceof MethodInsnNode taker
-        && CARRIES_ITS_LABEL.matcher(taker.owner).matches();
-  }
 
   private static boolean fillsANewObject(Body body, Body.Step step, MethodInsnNode target) {
     return Origins.isOnlyRun(step.code())
@@ -64,10 +58,9 @@ final class LambdaWeaver {
       return;
     }
     boolean carried =
-        carriesItsLabel(lambda)
-            || (Code.next(lambda) instanceof MethodInsnNode taker
-                && Callees.onlyCalls(
-                    taker, Type.getArgumentTypes(taker.desc).length - 1, body.loader, 0));
+        Code.next(lambda) instanceof MethodInsnNode taker
+            && (CARRIES_ITS_LABEL.matcher(taker.owner).matches()
+                || Callees.onlyCalls(taker, body.loader));
     if (!carried) {
       Site site = new Closure(body.position(step), shape);
       body.after(

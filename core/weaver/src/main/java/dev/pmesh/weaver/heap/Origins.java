@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -52,12 +51,6 @@ final class Origins extends BasicInterpreter {
 
   private int lentSlot = -1;
   private boolean keepsWhatIsLent;
-
-  /** Whether that is a function, which is as good as unkept wherever its caller's label follows. */
-  private boolean lentAFunction;
-
-  /** Whether the callers stamp a new result, if they must. */
-  private boolean callersStamp;
 
   /** Those that have been followed through a call, and those that other code gets at any point. */
   private final Set<BasicValue> followed = new HashSet<>();
@@ -95,12 +88,11 @@ final class Origins extends BasicInterpreter {
   }
 
   /** The state before each instruction, which is null where none can be reached. */
-  static @Nullable Frame<BasicValue>[] of(ClassNode owner, MethodNode method, ClassLoader loader)
+  static @Nullable Frame<BasicValue>[] of(String owner, MethodNode method, ClassLoader loader)
       throws AnalyzerException {
     Origins origins = new Origins(method, loader, 0);
-    origins.callersStamp = Callees.isKnownToMake(owner, method, loader);
     while (true) {
-      @Nullable Frame<BasicValue>[] states = origins.states(owner.name);
+      @Nullable Frame<BasicValue>[] states = origins.states(owner);
       origins.followed.retainAll(origins.givenAway);
       if (!origins.notToFollow.addAll(origins.followed)) {
         return states;
@@ -119,7 +111,6 @@ final class Origins extends BasicInterpreter {
               + Arrays.stream(Type.getArgumentTypes(method.desc), 0, argument)
                   .mapToInt(Type::getSize)
                   .sum();
-      origins.lentAFunction = !Callees.needsACell(Type.getArgumentTypes(method.desc)[argument]);
     }
     @Nullable Frame<BasicValue>[] states = origins.states(owner);
     for (int i = 0; i < states.length; i++) {
@@ -217,9 +208,7 @@ final class Origins extends BasicInterpreter {
 
   @Override
   public void returnOperation(AbstractInsnNode step, BasicValue value, BasicValue expected) {
-    if (!callersStamp) {
-      givenAway.add(value);
-    }
+    givenAway.add(value);
   }
 
   @Override
@@ -277,8 +266,7 @@ final class Origins extends BasicInterpreter {
     BasicValue result = super.naryOperation(step, values);
     if (!(step instanceof MethodInsnNode call)) {
       if (!isOnlyRun(step) || !values.stream().allMatch(this::follows)) {
-        boolean carried = lentAFunction && LambdaWeaver.carriesItsLabel(step);
-        values.stream().filter(value -> !(carried && lent.equals(value))).forEach(this::escape);
+        values.forEach(this::escape);
       }
       return result;
     }
@@ -296,12 +284,7 @@ final class Origins extends BasicInterpreter {
     }
     int first = call.getOpcode() == INVOKESTATIC ? 0 : 1;
     for (int i = first; i < values.size(); i++) {
-      if (lentAFunction && lent.equals(values.get(i))) {
-        keepsWhatIsLent |= !Callees.onlyCalls(call, i - first, loader, depth);
-      } else if (isNew(values.get(i)) && Callees.sends(call) && follows(values.get(i))) {
-        keepsWhatIsLent |= lent.equals(values.get(i));
-        escaped.add(values.get(i));
-      } else if (!isNew(values.get(i))
+      if (!isNew(values.get(i))
           || !Callees.borrows(call, i - first, loader, depth)
           || !follows(values.get(i))) {
         escape(values.get(i));

@@ -60,14 +60,6 @@ class WeakTableTest extends PlacesFixture {
       return new byte[16];
     }
 
-    static byte[] sheetWith(String faith) {
-      return ByteBuffer.wrap(sheet()).putInt(faith.length()).array();
-    }
-
-    Object send(String faith) {
-      return new ProducerRecord<>("notes", sheetWith(faith));
-    }
-
     int checksum(String faith) {
       byte[] bytes = sheet();
       ByteBuffer out = ByteBuffer.wrap(bytes).putInt(faith.length());
@@ -113,12 +105,21 @@ class WeakTableTest extends PlacesFixture {
         read);
   }
 
-  @Test
-  void aCallerStampsTheResultThatItGivesToPlumbing() throws Exception {
+  private void assertCarriesInPlumbing(Read<String> encoder) throws Exception {
     assertCarries(
         () -> Unpooled.compositeBuffer().addComponent(Unpooled.wrappedBuffer(blank())),
-        (parts, faith) -> parts.addComponent(0, Unpooled.wrappedBuffer(encode(faith))),
+        (parts, faith) ->
+            parts.addComponent(0, Unpooled.wrappedBuffer((byte[]) encoder.from(faith))),
         parts -> parts.component(0).array()[3]);
+  }
+
+  @Test
+  void aResultHasItsStampHoweverItReachesPlumbing() throws Exception {
+    assertCarriesInPlumbing(faith -> encode(faith));
+    assertCarriesInPlumbing(WeakTableTest::encode);
+    assertCarriesInPlumbing(
+        faith -> WeakTableTest.class.getDeclaredMethod("encode", String.class).invoke(null, faith));
+    assertCarriesInPlumbing(faith -> new ProducerRecord<>("notes", encode(faith)).value());
   }
 
   @Test
