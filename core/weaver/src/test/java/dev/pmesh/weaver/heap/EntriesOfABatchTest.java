@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.weaver.MeshFixture;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,7 +46,7 @@ class EntriesOfABatchTest extends MeshFixture {
   void aSumThatWasMadeWithAMapOfItsOwnIsOne() {
     Supplier<String> sum =
         () -> {
-          Map<String, Integer> counts = new ConcurrentHashMap<>();
+          Map<String, Integer> counts = new HashMap<>();
           counts.put("Oslo", 9);
           total = "Oslo has " + counts.get("Oslo");
           return total;
