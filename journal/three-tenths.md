@@ -47,3 +47,9 @@ The first attempt, at e794b426 on 596 cores, ended while the tables were loading
 - **The warehouse's 7,500 tables had not loaded after 190 s,** where 2,500 take 60. I should have loaded that shard on one machine first.
 
 A busy machine now blames no link. PostgreSQL had compiled one trigger's function anew for each table, and those tables now load in 70 s on a busy machine. The question stands.
+
+## A second lost attempt
+
+At a56b26a0 the warehouse loaded in 104 s, and no primary stood aside. But two other shards were still loading when the warm-up began, and its upserts broke their `COPY`.
+With ten shards, each has a few tables of over 4 million rows, and one core loaded each table. The first attempt had shown such a shard unfinished after 170 s, and I overlooked that behind its other fault.
+This cost 81 core-hours. Large tables are now loaded in slices, on all cores.

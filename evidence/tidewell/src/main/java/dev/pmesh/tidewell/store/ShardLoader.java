@@ -31,7 +31,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
@@ -44,6 +44,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class ShardLoader {
   private static final int TABLES_A_TRANSACTION = 200;
   private static final int TABLES_A_CONNECTION = 100;
+  private static final int ROWS_A_SLICE = 200_000;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final Workload workload;
@@ -91,14 +92,16 @@ public final class ShardLoader {
       }
       inParallel(
           operator,
-          dealOut(tables.stream().filter(table -> needed.containsKey(table.name())).toList()),
+          dealOut(needed),
           (own, some) -> {
             if (loader != null) {
               loader.admit(own);
             }
-            for (Table table : some) {
-              rows.add(copy(own, table, Objects.requireNonNull(needed.get(table.name()))));
-              execute(own, "ANALYZE " + Sql.name(table));
+            for (Slice slice : some) {
+              rows.add(copy(own, slice.table, slice.members));
+              if (slice.unloaded.decrementAndGet() == 0) {
+                execute(own, "ANALYZE " + Sql.name(slice.table));
+              }
             }
           });
       // One commit that waits makes all before it durable. A checkpoint would sync every table's
@@ -114,26 +117,38 @@ public final class ShardLoader {
     return loader;
   }
 
-  /** The members' tables have most of the rows, so each is a group of its own. */
-  private List<List<Table>> dealOut(List<Table> wanted) {
-    Map<Boolean, List<Table>> large =
-        wanted.stream()
-            .collect(
-                Collectors.partitioningBy(table -> workload.tables().containsKey(table.name())));
-    List<Table> small = large.getOrDefault(false, List.of());
-    List<List<Table>> groups =
-        new ArrayList<>(Lists.partition(large.getOrDefault(true, List.of()), 1));
+  /** Some of a table's rows. All its slices share the count. */
+  private record Slice(Table table, RoaringBitmap members, AtomicInteger unloaded) {}
+
+  /** A large fleet's shard has few tables with millions of rows, so those are cut into slices. */
+  private List<List<Slice>> dealOut(Map<String, RoaringBitmap> needed) {
+    List<List<Slice>> groups = new ArrayList<>();
+    List<Slice> small = new ArrayList<>();
+    for (Table table : tables) {
+      var unloaded = new AtomicInteger();
+      RoaringBitmap rest = needed.getOrDefault(table.name(), new RoaringBitmap());
+      while (!rest.isEmpty()) {
+        var slice = new Slice(table, rest.limit(ROWS_A_SLICE), unloaded);
+        rest.andNot(slice.members);
+        unloaded.incrementAndGet();
+        if (workload.tables().containsKey(table.name())) {
+          groups.add(List.of(slice));
+        } else {
+          small.add(slice);
+        }
+      }
+    }
     // Each table that a server process has met slows it down, so none meets many.
     groups.addAll(Lists.partition(small, Math.min(small.size() / CORES + 1, TABLES_A_CONNECTION)));
     return groups;
   }
 
-  private interface Job {
-    void run(Connection connection, List<Table> some) throws SQLException, IOException;
+  private interface Job<T> {
+    void run(Connection connection, List<T> some) throws SQLException, IOException;
   }
 
   /** Gives each core a connection, since one server process needs minutes for 25,000 tables. */
-  private static void inParallel(DataSource operator, List<List<Table>> groups, Job job) {
+  private static <T> void inParallel(DataSource operator, List<List<T>> groups, Job<T> job) {
     groups.parallelStream()
         .forEach(
             some -> {
