@@ -124,7 +124,8 @@ class WithdrawnMembersTest extends OnDatabase {
         export.setFetchSize(1);
         ResultSet rows = export.executeQuery(query + " ORDER BY 1");
         site.mesh.grant(1, "ads");
-        assertThat(rows.next() && rows.next()).isTrue();
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.next()).isTrue();
         site.mesh.withdraw(4, "ads");
         assertFails("40001", rows::next);
         assertThat(Site.rows(export.executeQuery(query + " ORDER BY 1")))
