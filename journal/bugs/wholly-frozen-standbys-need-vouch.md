@@ -6,7 +6,7 @@
 
 **Cause.** The keeper's own query times out, which ends its session, and it restarts the server. A restarted standby is no witness.
 
-**Fix.** A keeper no longer doubts its disk when it restarts a server that still ran, and only timed out. It has run throughout itself, and the server has held the disk all along.
+**Fix.** A keeper no longer doubts its disk when it restarts a standby ([not a primary](hung-primary-votes-with-old-disk.md)) that still ran, and only timed out. It has run throughout itself, and the server has held the disk all along.
 It does doubt it if the folder is then another, or the log ends before what it had seen replayed.
 
 **Not taken.** Waking the server from a second thread would cure only what a signal caused.

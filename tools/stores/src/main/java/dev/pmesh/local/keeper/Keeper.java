@@ -247,7 +247,7 @@ public final class Keeper {
     if (own != null) {
       allegiance.resign(own.term);
     }
-    replica.fail(cause);
+    replica.fail(cause, own != null && own.isPromoted());
     leadership = null;
   }
 

@@ -185,12 +185,12 @@ final class Replica {
   }
 
   /**
-   * As {@link #halt}, after an error, which may have come with another disk. A server that only
-   * hangs has held on to its own.
+   * As {@link #halt}, after an error, which may have come with another disk. A standby that only
+   * hangs is checked against what it had replayed. A primary has no such mark for its commits.
    */
-  void fail(Exception cause) {
+  void fail(Exception cause, boolean asPrimary) {
     failedStarts += server.wasStarted() && !up ? 1 : 0;
-    hung = server.hangs(cause);
+    hung = !asPrimary && server.hangs(cause);
     if (!hung) {
       allegiance.doubtDisk();
     }
