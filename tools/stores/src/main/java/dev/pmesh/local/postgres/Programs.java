@@ -24,7 +24,13 @@ final class Programs {
   /** Puts a folder and the files directly in it on disk. */
   static void sync(Path dir) throws IOException {
     try (Stream<Path> files = Files.list(dir)) {
-      run(Stream.concat(Stream.of("sync", dir.toString()), files.map(Path::toString)).toList());
+      run(
+          Stream.concat(
+                  Stream.of("sync", dir.toString()),
+                  files
+                      .filter(file -> Files.isRegularFile(file) || Files.isDirectory(file))
+                      .map(Path::toString))
+              .toList());
     }
   }
 
