@@ -56,3 +56,4 @@ parameterized tests, and a few were new. `SelectionTest` fails if a class with t
 - A refused socket made a test wait out two limits of five minutes, long after all else had ended. A job's limit is still 30 minutes.
 - Priorities then starved the others. They weigh threads, and a run with faults has thousands. `KeyedStateTest`, with a real broker and the lowest weight, took 209 s for 43 s of CPU, and once its broker
   was fenced. So no job has a priority now. Those with a timetable run two at a time, and all others are pinned to the other half of the cores until they have ended.
+- `PrivacyAnswersTest` sends traffic for six seconds however slow its nodes are. At a load of over 100 from other work, two of its cases found no deliveries, so it now counts as a run with a timetable.
