@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Scanner;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -31,7 +32,7 @@ public final class Gateway {
             var post = HttpRequest.newBuilder(model).POST(BodyPublishers.ofString(words[2]));
             client.send(post.build(), BodyHandlers.discarding());
           }
-        } catch (FlowException | IOException e) {
+        } catch (FlowException | IOException | ExecutionException e) {
           System.out.println(e.getMessage());
         }
       }
