@@ -108,7 +108,7 @@ class CopyTest extends OnEngine {
                   load(
                       engine,
                       "COPY t_notes (body) FROM STDIN",
-                      (good + "a\tb\n" + good).getBytes(UTF_8)))
+                      (good + "a\tb\r\n" + good).getBytes(UTF_8)))
           .hasMessageContaining("2 values for 1 columns");
       assertThat(run(engine, "SELECT faith FROM members WHERE id = 1")).containsExactly("quaker");
       assertThat(load(engine, "COPY t_notes (body) FROM STDIN", (good + "\\.\n").getBytes(UTF_8)))
@@ -120,6 +120,45 @@ class CopyTest extends OnEngine {
     }
     assertThatThrownBy(() -> ask("marketer", "SELECT body FROM t_notes"))
         .hasMessageContaining("blocked by policy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CSV"})
+  void aStrayEndOfLineDoesNotSplitARow(String options) throws Exception {
+    try (Connection engine = connect("model")) {
+      engine.setAutoCommit(false);
+      String sql = "COPY t_notes (body) FROM STDIN " + options;
+      assertThat(load(engine, sql, "a\rb\r".getBytes(UTF_8))).isEqualTo(2);
+      for (String rows : List.of("a\nb\rc\n", "a\r\nb\nc\r\n")) {
+        assertThatThrownBy(() -> load(engine, sql, rows.getBytes(UTF_8)))
+            .hasMessageContaining("line break");
+        engine.rollback();
+      }
+    }
+  }
+
+  @Test
+  void takesTheOptionsOfPsycopg2() throws Exception {
+    try (Connection engine = connect("marketer")) {
+      assertThat(
+              copy(
+                  engine,
+                  "COPY (SELECT 1, NULL) TO stdout WITH DELIMITER AS '\t' NULL AS E'\\\\N'"))
+          .isEqualTo("1 rows\n1\t\\N\n");
+    }
+  }
+
+  @Test
+  void aCursorEndsWithTheSavepointBeforeIt() throws Exception {
+    try (Connection engine = connect("marketer")) {
+      engine.setAutoCommit(false);
+      run(engine, "DECLARE early CURSOR FOR SELECT 1");
+      run(engine, "SAVEPOINT s");
+      run(engine, "DECLARE late CURSOR FOR SELECT 2");
+      run(engine, "ROLLBACK TO s");
+      assertThat(run(engine, "FETCH early")).containsExactly("1");
+      assertThatThrownBy(() -> run(engine, "FETCH late")).hasMessageContaining("does not exist");
+    }
   }
 
   private static long load(Connection connection, String sql, byte[] rows)

@@ -18,6 +18,7 @@ class EverydayToolsTest extends Scenario {
             feel mood, feels mood[], note text UNIQUE CHECK (note <> ''));
           CREATE INDEX by_member ON t_visits (member);
           CREATE TABLE ads_picks (id bigint);
+          CREATE TABLE t_tickets (id int GENERATED ALWAYS AS IDENTITY);
           """;
 
   private Database database;
@@ -57,6 +58,8 @@ class EverydayToolsTest extends Scenario {
         print(other.execute('SELECT faith FROM members WHERE id = %s', [1]).fetchall())
         attempt(lambda: load('ads_picks', [2]))
         attempt(lambda: one.execute('INSERT INTO ads_picks VALUES (3)'))
+        load('t_tickets', [7])
+        assert one.execute('SELECT id FROM t_tickets').fetchall() == [(7,)]
         load('t_visits (feel, note)', ['calm', 'a\\tb'], [None, 'é'])
         print(ascii(one.execute('SELECT feel, note FROM t_visits ORDER BY id').fetchall()))
         """);
@@ -164,7 +167,7 @@ class EverydayToolsTest extends Scenario {
         """);
     assertThat(ads.lines())
         .containsExactly(
-            "['ads_picks', 'members', 't_visits'] ['id', 'member', 'feel', 'feels', 'note'] ['calm', 'cross']",
+            "['ads_picks', 'members', 't_tickets', 't_visits'] ['id', 'member', 'feel', 'feels', 'note'] ['calm', 'cross']",
             "['id'] ['members.id'] ['by_member']",
             "{'Oslo': 2, 'Rome': 1}",
             "blocked");

@@ -154,6 +154,9 @@ final class Conversation {
       case TRANSACTION -> {
         client.receiveChoice(command, zone);
         replies.complete(transaction.control(command));
+        if (command.verb().equals("ROLLBACK") && transaction.isExplicit()) {
+          named.closeQueriesSince(settings.savepoint());
+        }
       }
       case SETTING -> setting(command);
       case DEALLOCATE -> deallocate(command.tokens());

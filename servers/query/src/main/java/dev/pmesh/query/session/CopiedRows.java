@@ -27,6 +27,7 @@ final class CopiedRows {
   private final Copy format;
   private final List<PgType> types;
   private final CopyData in;
+  private @Nullable String firstEnding;
 
   CopiedRows(Copy format, List<PgType> types, CopyData in) throws SQLException {
     this.format = format;
@@ -128,9 +129,21 @@ final class CopiedRows {
     }
     if (next == '\r' && in.peek() == '\n') {
       in.read();
+      requireSameEnding("\r\n");
+    } else if (next >= 0) {
+      requireSameEnding(Character.toString(next));
     }
     fields.add(field.toString());
     return fields;
+  }
+
+  /** As in PostgreSQL, since one of another kind is probably part of a value. */
+  private void requireSameEnding(String ending) throws SQLException {
+    if (firstEnding == null) {
+      firstEnding = ending;
+    } else if (!firstEnding.equals(ending)) {
+      throw bad("a line break differs from the first: quote or escape those inside a value");
+    }
   }
 
   private static String unquote(String field) {
@@ -146,7 +159,7 @@ final class CopiedRows {
     return value.toString();
   }
 
-  private static String unescape(String field) {
+  static String unescape(String field) {
     return ESCAPE
         .matcher(field)
         .replaceAll(escape -> Matcher.quoteReplacement(Character.toString(meaning(escape) & 0xFF)));

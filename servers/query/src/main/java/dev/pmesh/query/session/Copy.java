@@ -229,8 +229,8 @@ final class Copy {
 
   private static String string(Tokens copy, int at) {
     String literal = copy.get(at).text();
-    if (literal.equals("E'\\t'")) {
-      return "\t";
+    if (literal.matches("[Ee]'[^']*'")) {
+      return CopiedRows.unescape(literal.substring(2, literal.length() - 1));
     }
     if (copy.get(at).type() != Token.Type.STRING || !literal.startsWith("'")) {
       throw copy.errorAt(at);

@@ -21,7 +21,7 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
     List<String> names =
         columns.described().stream().map(column -> Sql.quote(column.name())).toList();
     String sql =
-        "INSERT INTO %s (%s) VALUES (%s)"
+        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
             .formatted(
                 copy.table(),
                 String.join(", ", names),

@@ -108,6 +108,17 @@ final class Named {
     }
   }
 
+  /** For a rollback to that savepoint, which may have undone the rows that they hold. */
+  void closeQueriesSince(long savepoint) {
+    Map.copyOf(portals)
+        .forEach(
+            (name, portal) -> {
+              if (portal.command.returnsRows() && portal.savepoint >= savepoint) {
+                closePortal(name);
+              }
+            });
+  }
+
   void closePortals() {
     List.copyOf(portals.keySet()).forEach(this::closePortal);
   }

@@ -30,6 +30,7 @@ final class Portal {
 
   final Command command;
   final Zone zone;
+  final long savepoint;
   final Formats formats;
   final List<Argument> arguments;
 
@@ -62,6 +63,7 @@ final class Portal {
     this.expected = expected;
     this.with = with;
     this.command = command;
+    this.savepoint = with.settings.savepoint();
     this.arguments = arguments;
     this.formats = command.copy() == null ? formats : Formats.TEXT;
     this.zone = with.client.newZone();

@@ -77,11 +77,13 @@ final class Settings {
   private final Map<String, String> ofTransaction = new HashMap<>();
   private final Map<String, String> reported = new HashMap<>();
 
-  private record Savepoint(String name, Map<String, String> values, Map<String, String> modes) {}
+  private record Savepoint(
+      String name, long number, Map<String, String> values, Map<String, String> modes) {}
 
   /** The latest first. */
   private final Deque<Savepoint> savepoints = new ArrayDeque<>();
 
+  private long savepointsMade;
   private Map<String, String> committed = Map.of();
   private Map<String, String> atStartup = Map.of();
 
@@ -184,7 +186,13 @@ final class Settings {
   }
 
   void noteSavepoint(String name) {
-    savepoints.push(new Savepoint(name, Map.copyOf(values), Map.copyOf(ofTransaction)));
+    savepoints.push(
+        new Savepoint(name, ++savepointsMade, Map.copyOf(values), Map.copyOf(ofTransaction)));
+  }
+
+  /** The number of the innermost savepoint, or zero. A later one has a higher number. */
+  long savepoint() {
+    return savepoints.isEmpty() ? 0 : savepoints.element().number;
   }
 
   void noteRelease(String savepoint) {
