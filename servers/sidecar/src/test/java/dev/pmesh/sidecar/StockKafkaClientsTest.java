@@ -151,6 +151,17 @@ class StockKafkaClientsTest extends Scenario {
   }
 
   @Test
+  void aJobThatIsCutOffDoesNotAuditItsRecordsAtEachRetry() throws Exception {
+    String topic = topicWith("faith");
+    Rig.Running job = python("job", "while True: print(len(read(sys.argv[1], 1))); input()", topic);
+    assertThat(job.line()).isEqualTo("1");
+    mesh.apply(TIGHTER);
+    job.tell("again");
+    await().atMost(PATIENCE).until(() -> blockedDestinations().size() >= 4);
+    assertThat(mesh.audit().toString()).doesNotContain(topic + "-0@0");
+  }
+
+  @Test
   void aWithdrawalStopsARecordThatWasAlreadyScreened() throws Exception {
     mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {\"topic:t-*\": key}\n");
     String topic = topicWith("faith");

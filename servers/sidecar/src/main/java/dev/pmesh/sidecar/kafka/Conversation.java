@@ -139,6 +139,8 @@ final class Conversation {
       }
     } else if (request instanceof FetchRequestData wanted) {
       Zone zone = newZone();
+      // If not even an empty answer may pass, each retry would audit the same records again.
+      line.handOver(program, zone, ByteBuffer.allocate(0));
       Fetch fetch = new Fetch(proxy, labels, zone);
       ByteBuffer answer = bytes(header, fetch.ask(header, wanted, broker));
       line.handOver(program, zone, answer, fetch.lastCheck());
