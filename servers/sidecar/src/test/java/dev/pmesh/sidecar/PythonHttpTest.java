@@ -13,7 +13,9 @@ import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.testkit.WebServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -23,6 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +48,10 @@ class PythonHttpTest extends Scenario {
               while size := int(self.rfile.readline(), 16):
                   yield self.rfile.read(size + 2)[:-2]
               self.rfile.readline()
+          def do_GET(self):
+              self.send_response(204)
+              self.send_header('Seen', self.path + ' ' + self.headers.get('Note', '\\xe2\\x98\\x83'))
+              self.end_headers()
           def do_POST(self):
               if self.path == '/deaf':
                   print('deaf')
@@ -205,6 +214,61 @@ class PythonHttpTest extends Scenario {
         .isInstanceOf(IOException.class);
     assertThat(request("open", () -> model.post("/matcher?half", "x")))
         .isIn("cut short [religion]", "502 False [religion]");
+  }
+
+  /** Runs a script that has a connection to the proxy, and the model behind a second sidecar. */
+  private List<String> askTheModel(String script) throws Exception {
+    Sidecar sidecar = rig.sidecar(mesh, "job");
+    sidecar.proxy(0, Map.of("model", List.of(start("model").uri.getAuthority())), Map.of());
+    String prelude =
+        """
+        proxy = http.client.HTTPConnection(os.environ['HTTP_PROXY'].removeprefix('http://'))
+        def get(target, **headers):
+            proxy.request('GET', target, headers=headers)
+            with proxy.getresponse() as answer:
+                return answer.headers['Seen'] or answer.status
+        """;
+    return rig.python(sidecar.environment(), "http.client", prelude + script).lines();
+  }
+
+  @Test
+  void targetsAndHeadersKeepTheirMeaningOrAreRefused() throws Exception {
+    String script =
+        """
+        print(ascii(get('http://model/a%5Cb?c[]={d}|e')))
+        print(get('http://model/', Note='x' * 20000) == '/ ' + 'x' * 20000)
+        print(get('http://model/', Note='\\xe9'))
+        """;
+    assertThat(askTheModel(script))
+        .containsExactly("'/a%5Cb?c[]=%7Bd%7D%7Ce \\xe2\\x98\\x83'", "True", "400");
+  }
+
+  @Test
+  void aClientMayTunnelItsRequestsAsNodesFetchDoes() throws Exception {
+    assertThat(
+            askTheModel("proxy.set_tunnel('model', 80)\nfor n in '12': print(get('/a', Note=n))"))
+        .containsExactly("/a 1", "/a 2");
+  }
+
+  @Test
+  void aMalformedRequestIsNotQuotedInTheLog() throws Exception {
+    int port = start("model").uri.getPort();
+    var logged = new ByteArrayOutputStream();
+    var handler = new StreamHandler(logged, new SimpleFormatter());
+    Logger.getLogger("").addHandler(handler);
+    try (Socket socket =
+        gateway
+            .credentials()
+            .sslContext(anyone -> true)
+            .getSocketFactory()
+            .createSocket("127.0.0.1", port)) {
+      socket.getOutputStream().write("GET /<quaker> HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 400");
+    } finally {
+      Logger.getLogger("").removeHandler(handler);
+      handler.close();
+    }
+    assertThat(logged.toString(UTF_8)).doesNotContain("quaker");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.pmesh.sidecar.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.base.Ascii;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
@@ -48,7 +50,7 @@ final class Forwarder extends HttpServlet {
     long usedNanos;
 
     Connection(Line to) throws IOException {
-      super(HttpLine.LIMITS);
+      super(HttpLine.LIMITS, null, ISO_8859_1.newEncoder());
       line = new HttpLine(to);
       bind(line);
     }

@@ -12,7 +12,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.apache.catalina.LifecycleException;
 import org.apache.catalina.connector.Connector;
 import org.apache.catalina.startup.Tomcat;
@@ -22,6 +26,11 @@ import org.apache.tomcat.util.net.SSLUtil;
 
 /** Where the mesh calls the program over HTTP: a Tomcat with the {@link MeshFilter}. */
 public final class HttpFront implements Closeable {
+  /** Tomcat's messages quote requests and headers. A logger that nobody holds loses its level. */
+  private static final List<Logger> SILENCED =
+      Stream.of("catalina", "coyote", "tomcat")
+          .map(part -> Logger.getLogger("org.apache." + part))
+          .toList();
 
   private final Tomcat tomcat = new Tomcat();
   private final Connector connector = new Connector();
@@ -32,7 +41,7 @@ public final class HttpFront implements Closeable {
       Enforcer enforcer, Program program, Owner owner, InetSocketAddress address, int port)
       throws IOException {
     tomcat.setBaseDir(base.toString());
-    tomcat.setSilent(true);
+    SILENCED.forEach(logger -> logger.setLevel(Level.OFF));
     listen(address, enforcer.credentials());
     Forwarder forwarder = new Forwarder(program, owner, port);
     tomcat
@@ -65,6 +74,7 @@ public final class HttpFront implements Closeable {
     connector.setThrowOnFailure(true);
     // The path is the program's to judge.
     connector.setEncodedSolidusHandling("passthrough");
+    connector.setEncodedReverseSolidusHandling("passthrough");
     Map.of(
             "address",
             address.getHostString(),
@@ -72,6 +82,10 @@ public final class HttpFront implements Closeable {
             "true",
             "maxKeepAliveRequests",
             "-1",
+            "relaxedQueryChars",
+            "[]",
+            "maxHttpHeaderSize",
+            Integer.toString(HttpLine.LIMITS.getMaxLineLength()),
             "minSpareThreads",
             "2")
         .forEach(connector::setProperty);

@@ -1,10 +1,14 @@
 package dev.pmesh.sidecar.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.escape.Escaper;
+import com.google.common.net.PercentEscaper;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
@@ -40,15 +44,23 @@ import org.apache.hc.core5.http.MessageConstraintException;
 import org.apache.hc.core5.http.Method;
 import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpServerConnection;
+import org.apache.hc.core5.http.impl.io.DefaultClassicHttpRequestFactory;
+import org.apache.hc.core5.http.impl.io.DefaultHttpRequestParserFactory;
 import org.apache.hc.core5.http.message.BasicClassicHttpResponse;
 import org.apache.hc.core5.http.message.MessageSupport;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.net.URIAuthority;
 import org.jspecify.annotations.Nullable;
 
 /** What the program has as HTTP_PROXY. It makes each request through a {@link MeshHttpClient}. */
 public final class HttpProxy implements Door.Service {
   private static final int MAX_WHOLE_BYTES = 1 << 20;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+  private static final int HTTP_PORT = 80;
+  private static final String CONNECTED = "HTTP/1.1 200 OK\r\n\r\n";
+
+  /** Clients leave characters such as | and { in a target, which {@link URI} does not take. */
+  private static final Escaper TARGET = new PercentEscaper("-._~!$&'()*+,;=:@/?[]%", false);
 
   private final Program program;
   private final Map<String, List<URI>> services;
@@ -89,9 +101,27 @@ public final class HttpProxy implements Door.Service {
             });
   }
 
+  /** The library would read the {@code host:port} of a CONNECT as a scheme, and drop the port. */
+  private static final class Requests extends DefaultClassicHttpRequestFactory {
+    @Override
+    public ClassicHttpRequest newHttpRequest(String method, String target) {
+      Preconditions.checkArgument(CharMatcher.ascii().matchesAllOf(target));
+      return super.newHttpRequest(
+          method, Method.CONNECT.isSame(method) ? "//" + target : TARGET.escape(target));
+    }
+  }
+
   private static final class Connection extends DefaultBHttpServerConnection {
     Connection(HttpLine line) throws IOException {
-      super("http", HttpLine.LIMITS);
+      super(
+          "http",
+          HttpLine.LIMITS,
+          null,
+          ISO_8859_1.newEncoder(),
+          null,
+          null,
+          new DefaultHttpRequestParserFactory(HttpLine.LIMITS, null, new Requests()),
+          null);
       bind(line);
     }
   }
@@ -100,14 +130,26 @@ public final class HttpProxy implements Door.Service {
   public void serve(Line line) throws IOException {
     HttpLine checked = new HttpLine(line);
     Connection connection = new Connection(checked);
+    URIAuthority tunnelled = null;
     try {
       for (boolean more = true; more; checked.endExchange()) {
         ClassicHttpRequest request = connection.receiveRequestHeader();
-        if (request != null && Method.CONNECT.isSame(request.getMethod())) {
-          tunnel(line);
+        if (request == null) {
           return;
         }
-        more = request != null && exchange(request, connection, checked);
+        if (tunnelled != null) {
+          request.setAuthority(tunnelled);
+        }
+        if (!Method.CONNECT.isSame(request.getMethod())) {
+          more = exchange(request, connection, checked);
+        } else {
+          tunnelled = request.getAuthority();
+          if (tunnelled == null || tunnelled.getPort() != HTTP_PORT) {
+            tunnel(line);
+            return;
+          }
+          line.write(UTF_8.encode(CONNECTED));
+        }
       }
     } catch (HttpException | IOException | IllegalArgumentException | FlowException failure) {
       if (!checked.hasWritten()) {
@@ -123,7 +165,7 @@ public final class HttpProxy implements Door.Service {
       answer(
           line, "501 Not Implemented", "CONNECT is for gRPC, and the sidecar has no --call-grpc");
     } else {
-      line.write(UTF_8.encode("HTTP/1.1 200 OK\r\n\r\n"));
+      line.write(UTF_8.encode(CONNECTED));
       tunnel.serve(line);
     }
   }
@@ -199,6 +241,8 @@ public final class HttpProxy implements Door.Service {
     HttpRequest.Builder copy = HttpRequest.newBuilder().method(request.getMethod(), body);
     for (Header header : request.getHeaders()) {
       if (HttpLine.isPassedOn(header.getName())) {
+        // The JDK's client would send a question mark for each other byte.
+        Preconditions.checkArgument(CharMatcher.ascii().matchesAllOf(header.getValue()));
         copy.header(header.getName(), header.getValue());
       }
     }
@@ -230,7 +274,10 @@ public final class HttpProxy implements Door.Service {
     } else if (failure instanceof IOException && !(failure instanceof MessageConstraintException)) {
       answer(line, "502 Bad Gateway", "the call failed with " + failure.getClass().getSimpleName());
     } else {
-      answer(line, "400 Bad Request", "the sidecar takes valid HTTP/1.1 for http://SERVICE/PATH");
+      answer(
+          line,
+          "400 Bad Request",
+          "the sidecar takes valid HTTP/1.1 for http://SERVICE/PATH, with headers in ASCII");
     }
   }
 
