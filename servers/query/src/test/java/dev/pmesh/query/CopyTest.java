@@ -111,7 +111,7 @@ class CopyTest extends OnEngine {
                       (good + "a\tb\r\n" + good).getBytes(UTF_8)))
           .hasMessageContaining("2 values for 1 columns");
       assertThat(run(engine, "SELECT faith FROM members WHERE id = 1")).containsExactly("quaker");
-      assertThat(load(engine, "COPY t_notes (body) FROM STDIN", (good + "\\.\n").getBytes(UTF_8)))
+      assertThat(load(engine, "COPY t_notes (body) FROM STDIN", (good + "\\.\r\n").getBytes(UTF_8)))
           .isEqualTo(2500);
       assertThatThrownBy(() -> load(engine, "COPY ads_picks FROM STDIN", "1".getBytes(UTF_8)))
           .hasMessageContaining("blocked by policy");

@@ -153,7 +153,16 @@ class StockKafkaClientsTest extends Scenario {
   @Test
   void aJobThatIsCutOffDoesNotAuditItsRecordsAtEachRetry() throws Exception {
     String topic = topicWith("faith");
-    Rig.Running job = python("job", "while True: print(len(read(sys.argv[1], 1))); input()", topic);
+    Rig.Running job =
+        python(
+            "job",
+            """
+        print(len(read(sys.argv[1], 1)))
+        consumer = Consumer({**brokers, 'group.id': input()})
+        consumer.assign([TopicPartition(sys.argv[1], 0, 0)])
+        while True: consumer.poll()
+        """,
+            topic);
     assertThat(job.line()).isEqualTo("1");
     mesh.apply(TIGHTER);
     job.tell("again");
