@@ -58,10 +58,10 @@ This cost 81 core-hours. Large tables are now loaded in slices, on all cores.
 
 On 596 cores, with slices, every shard loaded within 137 s. The rate did not hold: of the requests of the 27 machines that reported, 81% completed in the first 30 s and 89% in the next 60.
 
-- **Two primaries stood aside for slow links again,** though a busy machine was to blame none. Two standbys of 4 cores were then 95% busy, and a read's p99 was 3.6 s. So that rule is still wrong, and I had again saved cores on standbys.
+- **Two primaries stood aside for slow links again,** though a busy machine was to blame none, and a third lost its term. Two standbys of 4 cores were then 95% busy, and a read's p99 was 3.6 s. So that rule is still wrong, and I had again saved cores on standbys.
 - **Little else grew.** An emit took 23 ms, as on a tenth. Brokers were half idle, machines of services 30%, and a primary had up to 250 backends.
 - Tightenings took 130 to 620 ms, and 3.9 s when the roots' leader was killed. What the three faults cost in traffic cannot be told from that loss.
-- **There is no verdict on the promises.** The first machine now holds all findings. Its share was not fetched, and I gave the fleet back before I saw that. Nineteen other shares were missing too, for a cause that I did not look into.
+- **There is no verdict on the promises.** The first machine now holds all findings. Its share was not fetched, and I gave the fleet back before I saw that. Nineteen other shares were missing too, at least some because my time limit ended their judges.
   The largest was 279 KB, with five windows.
 
 The five fleets took 301 core-hours. Next: mend or remove the rule on links, and use copies of equal size.
