@@ -8,6 +8,6 @@
 
 **Fix.** The commands refuse a formatted number without `--text-ids`, and a column that is named twice. A binary key that is all digits is of both members. To read `007` as 7 would let one member's grant or erasure hit another.
 
-**What is left.** Services and the admin API take an id as it is given. A store that pads its ids, or drops a UUID's hyphens, names other members.
+**What is left.** Services and the admin API take an id as it is given. [A later fix](ids-spelt-otherwise.md) does read `007` as 7.
 
 **Test.** `ConsentCommandsTest` and `MembersRecordsTest.digitsThatPassForABinaryNumberAreStillHers`.

@@ -19,7 +19,6 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Change;
-import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
@@ -30,7 +29,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -259,9 +257,12 @@ public final class Erasure {
   }
 
   private String array(Table table) {
-    KeyType type = whose(table).type();
-    return "?::text[]"
-        + (type == KeyType.INTEGER ? "::int8[]" : type == KeyType.UUID ? "::uuid[]" : "");
+    return switch (whose(table).type()) {
+      case INTEGER -> "?::text[]::int8[]";
+      case UUID -> "?::text[]::uuid[]";
+      case CHAR -> "?::text[]::bpchar[]";
+      default -> "?::text[]";
+    };
   }
 
   private Object fitting(Table table, Set<String> ids) {
@@ -272,14 +273,9 @@ public final class Erasure {
     return Objects.requireNonNull(tables.get(table));
   }
 
-  /** A text column may hold a UUID in either case. */
   private static Set<String> spellings(String member) {
-    long key = Members.checkedKey(member);
-    Set<String> all =
-        new TreeSet<>(
-            List.of(member, member.toLowerCase(Locale.ROOT), member.toUpperCase(Locale.ROOT)));
-    all.removeIf(id -> Members.key(id) != key);
-    return all;
+    long unused = Members.checkedKey(member);
+    return Members.spellings(member);
   }
 
   private <T> T asOperator(Queries.Work<T> work) throws SQLException {

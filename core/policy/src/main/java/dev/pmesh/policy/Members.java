@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /**
@@ -15,9 +18,10 @@ import java.util.regex.Pattern;
 public final class Members {
   private static final int MAX_LENGTH = 1024;
   private static final String LARGEST = String.valueOf(Long.MAX_VALUE);
+  private static final int UUID_DIGITS = 32;
   private static final int UUID_LENGTH = 36;
   private static final Pattern UUID =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\p{XDigit}{32}");
 
   private Members() {}
 
@@ -26,13 +30,50 @@ public final class Members {
     return id >= 0 ? id : hash(String.valueOf(id));
   }
 
-  /** Case matters, except in a UUID. */
+  /** The same for all {@link #spellings} of an id. Case matters, except in a UUID. */
   public static long key(String id) {
-    if (isNumber(id)) {
-      return Long.parseLong(id);
+    String plain = plain(id);
+    return isNumber(plain) ? Long.parseLong(plain) : hash(plain);
+  }
+
+  /**
+   * The texts that a store may have for an id: a number with zeros before it or {@code .0} after
+   * it, and a UUID in either case, with or without hyphens.
+   */
+  public static Set<String> spellings(String id) {
+    String plain = plain(id);
+    Set<String> all = new TreeSet<>(List.of(id, plain));
+    if (isNumber(plain)) {
+      for (String padded = plain; padded.length() < UUID_DIGITS; padded = "0" + padded) {
+        all.addAll(List.of(padded, padded + ".0"));
+      }
+    } else if (isUuid(plain)) {
+      for (String form : List.of(plain, plain.toUpperCase(Locale.ROOT))) {
+        all.addAll(List.of(form, form.replace("-", "")));
+      }
     }
-    boolean uuid = id.length() == UUID_LENGTH && UUID.matcher(id).matches();
-    return hash(uuid ? id.toLowerCase(Locale.ROOT) : id);
+    return all;
+  }
+
+  private static String plain(String id) {
+    if (isUuid(id)) {
+      StringBuilder uuid = new StringBuilder(id.toLowerCase(Locale.ROOT));
+      for (int hyphen = 8; uuid.length() < UUID_LENGTH; hyphen += 5) {
+        uuid.insert(hyphen, '-');
+      }
+      return uuid.toString();
+    }
+    int end = id.length() - (id.endsWith(".0") ? 2 : 0);
+    int start = 0;
+    while (start < end - 1 && id.charAt(start) == '0') {
+      start++;
+    }
+    String digits = id.substring(start, end);
+    return digits.length() < id.length() && end < UUID_DIGITS && isNumber(digits) ? digits : id;
+  }
+
+  private static boolean isUuid(String id) {
+    return (id.length() == UUID_LENGTH || id.length() == UUID_DIGITS) && UUID.matcher(id).matches();
   }
 
   /**

@@ -159,10 +159,12 @@ class ConsentTest {
 
   @Test
   void anIdHasOneKeyHoweverItIsGiven() {
-    assertThat(Members.key("7")).isEqualTo(Members.key(7)).isNotEqualTo(Members.key("07"));
+    assertThat(Members.key("7")).isEqualTo(Members.key(7)).isNotEqualTo(Members.key("7.5"));
+    assertThat(List.of("07", "0000000007", "7.0")).allMatch(id -> Members.key(id) == 7);
     assertThat(Members.key("-7")).isEqualTo(Members.key(-7));
     assertThat(Members.key("9223372036854775808")).isNegative();
     assertThat(Members.key("123E4567-E89B-12D3-A456-426614174000"))
+        .isEqualTo(Members.key("123e4567e89b12d3a456426614174000"))
         .isEqualTo(Members.key("123e4567-e89b-12d3-a456-426614174000"));
     assertThat(List.of("", " 7", "\"7\"", "{id: 7}", "\0\0\7")).noneMatch(Members::isId);
   }

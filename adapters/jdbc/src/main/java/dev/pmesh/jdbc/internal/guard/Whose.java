@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public record Whose(String column, KeyType type) {
   /** A literal or a parameter, under casts that cut nothing off. */
   private static final Pattern VALUE =
-      Pattern.compile("(?:(?i:cast) ?)?[( ]*(\\?|\\d+|'[^']*')(?: :: \\w+| (?i:as) \\w+| ?\\))*");
+      Pattern.compile(
+          "(?:(?i:cast) ?)?[( ]*(\\?|\\d+|'[^']*')(?: (?i:(?:::|as) (?!n?char))\\w+| ?\\))*");
 
   private static final Pattern UUID_TEXT =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
@@ -34,7 +35,10 @@ public record Whose(String column, KeyType type) {
     String name = named(policy, table.qualifiedName());
     int at = name.equals(Consent.NONE) ? -1 : table.relation().columnNames().indexOf(name);
     KeyType type = at < 0 ? null : KeyType.of(table.relation().columns().get(at));
-    return type == KeyType.INTEGER || type == KeyType.UUID || type == KeyType.TEXT
+    return type == KeyType.INTEGER
+            || type == KeyType.UUID
+            || type == KeyType.TEXT
+            || type == KeyType.CHAR
         ? new Whose(name, type)
         : null;
   }
