@@ -6,8 +6,10 @@
 
 **Cause.** Such rows cannot carry their member in a hidden column, and passed for aggregates.
 
-**Fix.** Past its first fetch, such a result ends with 40001 once anybody whom it admitted has withdrawn. To end it earlier would make quick queries fail by chance.
+**Fix.** A result that may hold members whom its rows do not name ends with 40001 once anybody whom it admitted has withdrawn. A first fix spared the first fetch, whole results, groups and subqueries, which all leaked. The engine also asked for consent when it read a row, and could then wait for the server with that row in hand. It now asks again as it sends.
 
-**What is left.** Rows of the first fetch, a result that is fetched whole, groups of one member, and such a subquery beside rows that do name members are not recalled. Where withdrawals never pause, a long export must go through a table under `subjects`.
+**The price.** Where withdrawals never pause, a `GROUP BY` or `DISTINCT` over all members fails unless it is read between two of them, even if its groups are large. A hidden column with the member of each group of one would lift that, and was not built.
 
-**Test.** `WithdrawnMembersTest.anExportWhoseRowsNameNobodyEndsAtAWithdrawal`.
+**What is left.** A query with `count`, `sum` or `avg` and no group, `DISTINCT`, window or set operation passes for an aggregate. That is judged by its text, also if another part of it gives one member's value.
+
+**Test.** `WithdrawnMembersTest.anExportWhoseRowsNameNobodyEndsAtAWithdrawal`, `aFetchedResultThatCannotLeaveHerOutEndsUnlessItIsATotalOrOfOthers` and `aChunkThatTheEngineHoldsLosesHerRow`.

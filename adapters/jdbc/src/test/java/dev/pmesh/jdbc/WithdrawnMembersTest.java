@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.jdbc.internal.guard.RelayedRows;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Members;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -135,6 +136,50 @@ class WithdrawnMembersTest extends OnDatabase {
   }
 
   @Test
+  void aFetchedResultThatCannotLeaveHerOutEndsUnlessItIsATotalOrOfOthers() throws SQLException {
+    for (String query :
+        List.of(
+            "SELECT name, count(*) FROM members GROUP BY id",
+            "SELECT DISTINCT name FROM members WHERE id IN (2, 3)",
+            "SELECT unnest(ARRAY[name]) FROM members",
+            "SELECT q.name FROM t_likes, (SELECT DISTINCT name FROM members) q")) {
+      assertFails("40001", () -> readAfterCyWithdraws(query));
+    }
+    assertThat(readAfterCyWithdraws("SELECT count(*) FROM members")).containsExactly("2");
+    assertThat(readAfterCyWithdraws("SELECT DISTINCT name FROM members WHERE id IN (1, 2)"))
+        .containsExactly("Bo");
+    assertThat(
+            readAfterCyWithdraws(
+                "SELECT name FROM members m WHERE EXISTS (SELECT FROM t_likes WHERE member = m.id)"))
+        .containsExactly("Bo");
+  }
+
+  private List<String> readAfterCyWithdraws(String query) throws SQLException {
+    site.mesh.grant(3, "ads");
+    Connection ads = site.connection("ads");
+    try (Scope zone = site.enter("ads");
+        Statement export = ads.createStatement()) {
+      ResultSet rows = export.executeQuery(query);
+      site.mesh.withdraw(3, "ads");
+      return Site.rows(rows);
+    }
+  }
+
+  @Test
+  void aChunkThatTheEngineHoldsLosesHerRow() throws SQLException {
+    Connection ads = site.connection("ads");
+    try (Scope zone = site.enter("ads");
+        Statement export = ads.createStatement()) {
+      RelayedRows.Chunk held =
+          export.executeQuery(NAMES).unwrap(RelayedRows.class).nextRows(9, 999);
+      assertThat(held.stillConsenting(held.rows())).hasSize(2);
+      site.mesh.withdraw(2, "ads");
+      assertThat(held.stillConsenting(held.rows()))
+          .containsExactlyElementsOf(held.rows().subList(1, 2));
+    }
+  }
+
+  @Test
   void aCarrierKnowsWhoseRowsItHasRead() throws SQLException {
     Connection app = site.connection("app");
     String pick = "INSERT INTO ads_picks VALUES (?, 'x') ON CONFLICT (id) DO UPDATE SET body = 'y'";
@@ -196,6 +241,15 @@ class WithdrawnMembersTest extends OnDatabase {
             "0",
             "7",
             "07",
+            "000",
+            "7.0",
+            "7.5",
+            "0009223372036854775807",
+            "0009223372036854775808",
+            "0".repeat(31),
+            "0".repeat(32),
+            "0".repeat(33),
+            "123E4567E89B12D3A456426614174000",
             "-7",
             "9223372036854775807",
             "9223372036854775808",
@@ -208,6 +262,35 @@ class WithdrawnMembersTest extends OnDatabase {
           .as(id)
           .containsExactly(Members.isId(id) ? "" + Members.key(id) : "null");
     }
+  }
+
+  @Test
+  void aWithdrawalAndAnErasureFindHerHoweverAColumnSpellsHerId() throws SQLException {
+    String uuid = "123e4567-e89b-12d3-a456-426614174000";
+    site.create(
+        """
+        CREATE TABLE t_texts (id text PRIMARY KEY);
+        INSERT INTO t_texts VALUES ('1'), ('001'), ('1.0'), ('010'), ('123E4567E89B12D3A456426614174000');
+        CREATE TABLE t_chars (id char(40) PRIMARY KEY);
+        INSERT INTO t_chars TABLE t_texts""");
+    site.mesh.apply(
+        POLICY.replace("subjects: {", "subjects: {t_texts: id, t_chars: id, ")
+            + "  t_texts: [clicks]\n  t_chars: [clicks]\n");
+    site.mesh.withdraw(uuid, "ads");
+    for (String table : List.of("t_texts", "t_chars")) {
+      String ids = "SELECT id::text FROM " + table;
+      assertRows(ids, "010");
+      assertRows(ids + " WHERE id = '010'", "010");
+      assertRows(ids + " WHERE id = '10'::char");
+      assertBlocked(() -> site.ask("ads", ids + " WHERE id = '001'"));
+    }
+    try (Connection operator = site.operator()) {
+      Erasure erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
+      assertThat(erasure.erase("01", "ops", record -> {})).containsEntry("members", 1L);
+      erasure.erase(uuid, "ops", record -> {});
+    }
+    assertThat(site.admin("SELECT id FROM t_texts UNION ALL SELECT id::text FROM t_chars"))
+        .containsExactly("010", "010");
   }
 
   private void assertRows(String query, String... rows) throws SQLException {

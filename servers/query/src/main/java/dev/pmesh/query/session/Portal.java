@@ -210,37 +210,43 @@ final class Portal {
       ResultSet source, Columns shape, long limit, LongFunction<@Nullable String> tags)
       throws SQLException {
     RelayedRows relayed = source.unwrap(RelayedRows.class);
-    RelayedRows.Chunk next = relayed.nextRows(limit, CHUNK_BYTES);
-    long count = next.rows().size();
-    while (!next.last() && count < limit) {
-      with.activity.requireNotCancelled();
-      // Later portions hold about the same number of bytes, however wide the rows are.
-      source.setFetchSize(
-          (int)
-              Math.min(MAX_FETCH_ROWS, 1 + next.rows().size() * (long) FETCH_BYTES / next.bytes()));
-      List<byte[] @Nullable []> full = shape.encode(next.rows());
-      with.client.deliver(zone, out -> write(full, shape, out));
-      next = relayed.nextRows(limit - count, CHUNK_BYTES);
-      count += next.rows().size();
+    long[] sent = {0};
+    do {
+      RelayedRows.Chunk next = relayed.nextRows(limit - sent[0], CHUNK_BYTES);
+      if (!next.last() && sent[0] + next.rows().size() < limit) {
+        with.activity.requireNotCancelled();
+        // Later portions hold about the same number of bytes, however wide the rows are.
+        source.setFetchSize(
+            (int)
+                Math.min(
+                    MAX_FETCH_ROWS, 1 + next.rows().size() * (long) FETCH_BYTES / next.bytes()));
+      }
+      List<byte[] @Nullable []> encoded = shape.encode(next.rows());
+      done = next.last();
+      with.client.deliver(
+          zone,
+          out -> {
+            List<byte[] @Nullable []> chunk = next.stillConsenting(encoded);
+            write(chunk, shape, out);
+            sent[0] += chunk.size();
+            if (done || sent[0] >= limit) {
+              conclude(tags.apply(sent[0]), out);
+            }
+          });
+    } while (!done && sent[0] < limit);
+  }
+
+  private void conclude(@Nullable String tag, Replies out) {
+    if (command.copy() != null) {
+      out.signal(Replies.Signal.COPY_DONE);
     }
-    done = next.last();
-    List<byte[] @Nullable []> chunk = shape.encode(next.rows());
-    String tag = tags.apply(count);
-    with.client.deliver(
-        zone,
-        out -> {
-          write(chunk, shape, out);
-          if (command.copy() != null) {
-            out.signal(Replies.Signal.COPY_DONE);
-          }
-          if (holdsTag) {
-            heldTag = tag;
-          } else if (tag != null) {
-            out.complete(tag);
-          } else {
-            out.signal(Replies.Signal.SUSPENDED);
-          }
-        });
+    if (holdsTag) {
+      heldTag = tag;
+    } else if (tag != null) {
+      out.complete(tag);
+    } else {
+      out.signal(Replies.Signal.SUSPENDED);
+    }
   }
 
   private void write(List<byte[] @Nullable []> chunk, Columns shape, Replies out) {

@@ -9,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,8 @@ final class Getters {
       @Nullable VisibleSchema printer,
       long mostRows,
       long enoughBytes,
-      Work<Boolean> wanted)
+      Work<Boolean> wanted,
+      Work<BitSet> withdrawn)
       throws SQLException {
     int width = Math.min(mostColumns, rows.getMetaData().getColumnCount());
     // Of any other type, the driver gives the bytes of the text.
@@ -48,7 +50,7 @@ final class Getters {
     long bytes = 0;
     while (chunk.size() < mostRows && bytes < enoughBytes) {
       if (!rows.next()) {
-        return new RelayedRows.Chunk(chunk, bytes, true);
+        return new RelayedRows.Chunk(chunk, bytes, true, withdrawn);
       } else if (!wanted.run()) {
         continue;
       }
@@ -62,7 +64,7 @@ final class Getters {
       bytes += (width + 1L) * RelayedRows.OVERHEAD_BYTES;
       chunk.add(row);
     }
-    return new RelayedRows.Chunk(chunk, bytes, false);
+    return new RelayedRows.Chunk(chunk, bytes, false, withdrawn);
   }
 
   private static byte @Nullable [] printed(

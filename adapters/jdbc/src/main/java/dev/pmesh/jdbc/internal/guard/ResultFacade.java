@@ -9,6 +9,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +154,8 @@ final class ResultFacade extends Facade {
         undelivered = undelivered != null ? undelivered : (Boolean) physical.next();
         moved = undelivered;
       } else if (method.getName().equals("nextRows")) {
+        RowMembers members = rows.members();
+        List<long[]> held = new ArrayList<>();
         moved =
             Getters.chunk(
                 physical,
@@ -158,7 +163,11 @@ final class ResultFacade extends Facade {
                 aboutTheSchema ? session.visibleSchema() : null,
                 (Long) arguments[0],
                 (Long) arguments[1],
-                rows.members() == null ? () -> true : this::stillConsents);
+                () -> members == null || (stillConsents() && held.add(members.named())),
+                () ->
+                    members == null
+                        ? new BitSet()
+                        : members.withdrawnAmong(held, session.readers()));
       } else {
         moved = forward(physical, method, arguments);
       }

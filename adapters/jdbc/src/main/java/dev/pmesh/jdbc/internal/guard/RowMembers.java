@@ -7,7 +7,10 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the members that each row of a {@link ScreenedForm} names. */
@@ -16,38 +19,26 @@ final class RowMembers {
   private final int first;
   private final int last;
 
-  /** For rows that name nobody, the screen's exceptions when the query ran. */
-  private final long @Nullable [] exceptions;
+  /** Whether a screen admits all whom the rows may hold and do not name. */
+  private final Predicate<Screen> admitsUnnamed;
 
-  private final boolean byDefault;
-  private final int firstPortion;
-  private long @Nullable [] compared;
   private @Nullable Screen screen;
   private long version = -1;
 
   RowMembers(ResultSet rows, int count) throws SQLException {
+    this(rows, count, any -> true);
+  }
+
+  RowMembers(ResultSet rows, int count, Predicate<Screen> admitsUnnamed) throws SQLException {
     this.rows = rows;
     ResultSetMetaData columns = rows.getMetaData();
     int at = columns.getColumnCount();
-    while (!columns.getColumnLabel(at).startsWith("pmesh_member_")) {
+    while (count > 0 && !columns.getColumnLabel(at).startsWith("pmesh_member_")) {
       at--;
     }
     this.last = at;
     this.first = at - count + 1;
-    this.exceptions = null;
-    this.byDefault = false;
-    this.firstPortion = 0;
-  }
-
-  /** For rows that may each be of any member whom a screen admitted. */
-  RowMembers(ResultSet rows, long[] exceptions, boolean byDefault) throws SQLException {
-    this.rows = rows;
-    this.first = 1;
-    this.last = 0;
-    this.exceptions = exceptions;
-    this.byDefault = byDefault;
-    this.compared = exceptions;
-    this.firstPortion = rows.getFetchSize();
+    this.admitsUnnamed = admitsUnnamed;
   }
 
   /** Closes a result that cannot go on without a member's rows. */
@@ -70,6 +61,39 @@ final class RowMembers {
 
   /** Whether those of the current row still consent. Call it once the result is cleared. */
   boolean consent(Readers readers) throws SQLException {
+    Screen now = screenOrEnd(readers);
+    for (int column = first; column <= last; column++) {
+      if (!now.admits(rows.getLong(column))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Those of the current row, for {@link #withdrawnAmong}. */
+  long[] named() throws SQLException {
+    long[] members = new long[last - first + 1];
+    for (int i = 0; i < members.length; i++) {
+      members[i] = rows.getLong(first + i);
+    }
+    return members;
+  }
+
+  /** The positions of the earlier rows that have lost a member's consent. */
+  BitSet withdrawnAmong(List<long[]> held, Readers readers) throws SQLException {
+    Screen now = screenOrEnd(readers);
+    BitSet gone = new BitSet();
+    for (int row = 0; row < held.size(); row++) {
+      for (long member : held.get(row)) {
+        if (!now.admits(member)) {
+          gone.set(row);
+        }
+      }
+    }
+    return gone;
+  }
+
+  private Screen screenOrEnd(Readers readers) throws SQLException {
     Policy policy = readers.gate().policy();
     if (screen == null || policy.version() != version) {
       // An earlier version's screen hears of no later choices.
@@ -77,27 +101,25 @@ final class RowMembers {
           policy.consent().screen(readers.targets().stream().map(r -> r.under(policy)).toList());
       version = policy.version();
     }
-    // A result of one portion came whole, and would else fail by chance while others withdraw.
-    if (exceptions != null && rows.getRow() > firstPortion && !admitsAll(screen, exceptions)) {
+    if (!admitsUnnamed.test(screen)) {
       throw withdrawn(rows);
     }
-    for (int column = first; column <= last; column++) {
-      if (!screen.admits(rows.getLong(column))) {
-        return false;
-      }
-    }
-    return true;
+    return screen;
   }
 
-  private boolean admitsAll(Screen newest, long[] then) {
-    long[] now = newest.exceptions();
-    if (now != compared
-        && (newest.admitsByDefault() != byDefault
-            || !(byDefault ? includes(then, now) : includes(now, then)))) {
-      return false;
-    }
-    compared = now;
-    return true;
+  /** Whether a screen still admits all whom one with these exceptions did. */
+  static Predicate<Screen> admitsAllOf(long[] then, boolean byDefault) {
+    AtomicReference<long[]> compared = new AtomicReference<>(then);
+    return newest -> {
+      long[] now = newest.exceptions();
+      if (now != compared.getPlain()
+          && (newest.admitsByDefault() != byDefault
+              || !(byDefault ? includes(then, now) : includes(now, then)))) {
+        return false;
+      }
+      compared.setPlain(now);
+      return true;
+    };
   }
 
   private static boolean includes(long[] sorted, long[] some) {

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -37,7 +38,10 @@ final class Screening {
 
   /** These lose track of a row's member, and make no aggregate of it. */
   private static final Pattern REGROUPS =
-      Pattern.compile("(?i)\\b(select distinct|over|union|intersect|except)\\b");
+      Pattern.compile("(?i)\\b(select distinct|group by|over|union|intersect|except)\\b");
+
+  /** Without those, these make one figure of all members, which no withdrawal recalls. */
+  private static final Pattern TOTALS = Pattern.compile("(?i)\\b(count|sum|avg)\"? ?\\(");
 
   private final Session session;
   private final Plans plans;
@@ -56,6 +60,9 @@ final class Screening {
 
   /** Members whom the screen has been seen to turn away. */
   private final Set<Long> refused = new TreeSet<>();
+
+  /** Members whom the statement lists. */
+  private final Set<Long> listed = new TreeSet<>();
 
   private boolean allPinned = true;
 
@@ -87,11 +94,18 @@ final class Screening {
     }
     Plan screened = plans.screened(plan, new ScreenedForm(byRows, shown));
     session.attribute(with(screen.subjects()));
-    if (streamsUnnamedRows()) {
-      long[] exceptions = screen.exceptions();
-      boolean byDefault = screen.admitsByDefault();
+    if (mayHoldUnnamedMembers()) {
+      long[] exceptions =
+          allPinned
+              ? listed.stream().filter(m -> !refused.contains(m)).mapToLong(m -> m).toArray()
+              : screen.exceptions();
+      boolean byDefault = !allPinned && screen.admitsByDefault();
+      Predicate<Screen> goesOn =
+          allPinned
+              ? newest -> Arrays.stream(exceptions).allMatch(newest::admits)
+              : RowMembers.admitsAllOf(exceptions, byDefault);
       Outcome outcome = execution.run(screened, leavingOut(exceptions, byDefault));
-      return outcome.watching(new RowMembers(rows(outcome), exceptions, byDefault));
+      return outcome.watching(new RowMembers(rows(outcome), shown.size(), goesOn));
     }
     for (int tries = 0; tries < TRIES && (allPinned || mayTryFirst()); tries++) {
       long[] seen = refused.stream().mapToLong(member -> member).toArray();
@@ -134,6 +148,7 @@ final class Screening {
         }
         allPinned &= pinned != null;
         if (pinned != null) {
+          listed.addAll(pinned);
           pinned.stream().filter(member -> !screen.admits(member)).forEach(refused::add);
         }
       } else {
@@ -177,12 +192,20 @@ final class Screening {
     return new Attribution(all, Subjects.UNKNOWN);
   }
 
-  private boolean streamsUnnamedRows() throws SQLException {
-    return shown.isEmpty()
-        && !allPinned
-        && analysis.kind() == Kind.SELECT
-        && session.runner().streams()
-        && REGROUPS.matcher(analysis.render(Rewrite.NONE).text()).find();
+  /** Such a result cannot leave out one who withdraws while it runs, and so ends. */
+  private boolean mayHoldUnnamedMembers() {
+    if (analysis.kind() != Kind.SELECT || byRows.entrySet().stream().allMatch(this::isNamed)) {
+      return false;
+    }
+    String text = analysis.render(Rewrite.NONE).text();
+    return REGROUPS.matcher(text).find() || !TOTALS.matcher(text).find();
+  }
+
+  private boolean isNamed(Map.Entry<Integer, Whose> scan) {
+    return shown.containsKey(scan.getKey())
+        || analysis.scans().get(scan.getKey()).ties().stream()
+            .anyMatch(
+                tie -> shown.containsKey(tie.scan()) && isToTheSameMember(tie, scan.getValue()));
   }
 
   /** Whether the server can do without a long list, as the result shows whom it must leave out. */
