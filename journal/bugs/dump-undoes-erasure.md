@@ -6,4 +6,8 @@
 
 **Cause.** Only a vouch repeats erasures, and a restored dump needs none.
 
-**Open.** `pmesh consent erase --again` is the way out. Enrolment, which follows each such restore, should repeat erasures too. It has no test yet.
+**Fix.** `pmesh sql enrol`, which follows each such restore, repeats the erasures if it has an admin's credentials, as on a local cluster. It then reads every row under `subjects`.
+
+**What is left.** Only admins may read the choices, so an operator's enrolment only names `pmesh consent erase --again`, and one from Java does nothing. A service that is already running can read her rows until the enrolment has ended.
+
+**Test.** `ConsentCommandsTest`.

@@ -1,9 +1,11 @@
 package dev.pmesh.cli.sql;
 
 import dev.pmesh.cli.ControlOptions;
+import dev.pmesh.cli.Output;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.jdbc.Erasure;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
@@ -12,6 +14,8 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,6 +51,16 @@ final class Decisions implements AutoCloseable {
     List<Cell> cells = admin.cells();
     try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
       recorded.add(audit.append(event).join());
+    }
+  }
+
+  /** A restore may have brought erased members' rows back. */
+  void repeatErasures(Connection operator, Output output) throws SQLException {
+    Policy policy = consent().inForce();
+    if (policy.choices().hasErasures()) {
+      new Erasure(operator, policy)
+          .repeat(who(), this::record)
+          .forEach((table, rows) -> output.note("Rows erased again in " + table + ": " + rows));
     }
   }
 

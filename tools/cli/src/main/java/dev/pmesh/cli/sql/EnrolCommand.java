@@ -114,6 +114,9 @@ public final class EnrolCommand implements Subcommand {
         }
         throw e;
       }
+      if (!policy.rules().consent().names().isEmpty()) {
+        repeatErasures(operator);
+      }
       Roles.admit(operator, services);
       for (String login : logins) {
         Roles.admitLogin(operator, login);
@@ -133,6 +136,17 @@ public final class EnrolCommand implements Subcommand {
           Roles.follow(operator, policy),
           UnusableTables.find(operator, policy),
           DatabaseCheck.problems(operator, policy, List.of(), registry));
+    }
+  }
+
+  /** A restored dump needs an enrolment, and no vouch. */
+  private void repeatErasures(Connection operator) throws SQLException {
+    if (control.credentials(Role.ADMIN).identity().role() != Role.ADMIN) {
+      output.note("If these rows are from a dump, have an admin run: pmesh consent erase --again");
+      return;
+    }
+    try (Decisions admin = new Decisions(control)) {
+      admin.repeatErasures(operator, output);
     }
   }
 

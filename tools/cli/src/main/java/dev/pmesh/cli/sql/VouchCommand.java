@@ -3,9 +3,7 @@ package dev.pmesh.cli.sql;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
-import dev.pmesh.jdbc.Erasure;
 import dev.pmesh.jdbc.Vouching;
-import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -62,7 +60,7 @@ public final class VouchCommand implements Subcommand {
         return withoutAClaim(Vouching.isDue(operator, admin.registry()));
       }
       if (claim.rolledBack || claim.whole) {
-        repeatErasures(operator, admin);
+        admin.repeatErasures(operator, output);
       }
       if (claim.rolledBack) {
         Vouching.admitLoss(operator, admin.registry(), admin.policy(), admin.who(), admin::record);
@@ -78,15 +76,6 @@ public final class VouchCommand implements Subcommand {
     String done = claim.rolledBack ? "Recorded a possible rollback" : "Vouched for " + subject;
     output.result(Map.of("auditId", id), done + " (audit id " + id + ")");
     return OK;
-  }
-
-  private void repeatErasures(Connection operator, Decisions admin) throws SQLException {
-    Policy policy = admin.consent().inForce();
-    if (policy.choices().hasErasures()) {
-      new Erasure(operator, policy)
-          .repeat(admin.who(), admin::record)
-          .forEach((table, rows) -> output.note("Rows erased again in " + table + ": " + rows));
-    }
   }
 
   private int withoutAClaim(boolean due) {

@@ -3,10 +3,12 @@ package dev.pmesh.cli.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.GuardedDataSource;
+import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -86,20 +88,31 @@ class ConsentCommandsTest extends OnALocalCluster {
     assertThat(pmesh(0, "consent", "show", "2", "--json"))
         .contains("\"erased\":true", "\"rows\":{}");
 
-    // As a restore would, these bring her row back.
-    addTable("members_dumped");
-    assertThat(pmesh(0, "consent", "erase", "--again")).contains("erased: 1 in members_dumped");
-    addTable("members_restored");
-    assertThat(pmesh(0, "sql", "vouch", "--rolled-back")).contains("again in members_restored: 1");
+    // As a restore would, this brings her row back.
+    assertThat(addTable("members_dumped")).contains("again in members_dumped: 1");
+    eraseAndLeaveRows("3");
+    assertThat(pmesh(0, "consent", "erase", "--again")).contains("1 in members_dumped");
+    eraseAndLeaveRows("4");
+    assertThat(pmesh(0, "sql", "vouch", "--rolled-back")).contains("again in members_dumped: 1");
   }
 
-  private void addTable(String name) throws SQLException {
+  private void eraseAndLeaveRows(String member) {
+    Credentials credentials = cluster().credentials(new Identity(Role.SERVICE, "app"));
+    try (Enforcer enforcer = Enforcer.connect(credentials.dir(), cluster().controlAddresses())) {
+      enforcer.consent().change(List.of(Choice.erase(member)));
+    } finally {
+      Exits.forgetClosed();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private String addTable(String name) throws SQLException {
     try (Connection operator = plain(cluster().credentials(Role.OPERATOR)).getConnection();
         Statement sql = operator.createStatement()) {
       sql.execute("CREATE TABLE " + name + " (id int PRIMARY KEY)");
       sql.execute("INSERT INTO " + name + " SELECT generate_series(1, 4)");
     }
-    pmesh(0, "sql", "enrol", "main");
+    return pmesh(0, "sql", "enrol", "main");
   }
 
   private List<Integer> scan(String service) {
