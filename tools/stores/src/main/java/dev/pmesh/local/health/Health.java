@@ -1,6 +1,7 @@
 package dev.pmesh.local.health;
 
 import com.google.common.primitives.Ints;
+import dev.pmesh.local.health.LinkProbe.Outcome;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,13 +30,16 @@ public final class Health {
   /** A slow round trip takes this much more than twice the usual time. */
   private static final int SLOW_MARGIN_MILLIS = 20;
 
-  /**
-   * A late probe adds a point and any other takes one. A link with so many is sick, until it has
-   * none.
-   */
-  private static final int SICK_POINTS = 6;
+  /** A link is slow once nothing has crossed it in time for so long, in at least so many probes. */
+  private static final int SLOW_LINK_MILLIS = 1500;
 
-  private static final int MOST_POINTS = 12;
+  private static final int SLOW_PROBES = 5;
+
+  /**
+   * A probe that lost a packet adds a point, and any other takes two. A link with so many is lossy,
+   * until it has none.
+   */
+  private static final int LOSSY_POINTS = 16;
 
   /**
    * Under load all answers are slow, so a link that was found sound is left alone for this long.
@@ -61,14 +65,27 @@ public final class Health {
     long answeredAt;
     long wellAt;
     long probeAt;
+    boolean suspect;
+    int lateProbes;
+    long lateSince;
     boolean slow;
     int points;
-    boolean sick;
+    boolean lossy;
     long unaskedAnswers;
     boolean well;
 
     Link(long now) {
       probeAt = now;
+    }
+
+    /** A queue empties now and then, and a slow link is never quick. */
+    void crossedInTime() {
+      lateProbes = 0;
+      slow = false;
+    }
+
+    boolean hasSymptoms() {
+      return lateProbes > 0 || points > 0;
     }
 
     long slowMillis() {
@@ -118,7 +135,11 @@ public final class Health {
     Link link = links.computeIfAbsent(peer, first -> new Link(now));
     link.usualMillis =
         Math.min((double) tookMillis, link.usualMillis + CREEP * (now - link.answeredAt));
-    link.slow |= tookMillis > link.slowMillis();
+    if (tookMillis > link.slowMillis()) {
+      link.suspect = true;
+    } else {
+      link.crossedInTime();
+    }
     link.unaskedAnswers++;
     link.answeredAt = now;
     link.well = well;
@@ -133,17 +154,26 @@ public final class Health {
         link != null
             && clockMillis.getAsLong() >= link.probeAt
             && links.values().stream()
-                .anyMatch(any -> isRecent(any) && (any.slow || any.points > 0));
+                .anyMatch(any -> isRecent(any) && (any.suspect || any.hasSymptoms()));
     return due ? OptionalLong.of(Objects.requireNonNull(link).slowMillis()) : OptionalLong.empty();
   }
 
-  synchronized void probed(int peer, boolean late) {
+  synchronized void probed(int peer, Outcome outcome) {
+    long now = clockMillis.getAsLong();
     Link link = Objects.requireNonNull(links.get(peer));
-    link.slow = false;
-    boolean counts = late && (link.sick || !isStrained());
-    link.points = Ints.constrainToRange(link.points + (counts ? 1 : -1), 0, MOST_POINTS);
-    link.sick = link.points >= (link.sick ? 1 : SICK_POINTS);
-    link.probeAt = clockMillis.getAsLong() + (link.points == 0 ? UNPROBED_MILLIS : 0);
+    link.suspect = false;
+    boolean counts = link.slow || link.lossy || !isStrained();
+    if (counts && outcome == Outcome.ALL_LATE) {
+      link.lateSince = link.lateProbes == 0 ? now : link.lateSince;
+      link.lateProbes++;
+      link.slow = link.lateProbes >= SLOW_PROBES && now - link.lateSince >= SLOW_LINK_MILLIS;
+    } else {
+      link.crossedInTime();
+    }
+    int change = counts && outcome == Outcome.SOME_LOST ? 1 : -2;
+    link.points = Ints.constrainToRange(link.points + change, 0, LOSSY_POINTS);
+    link.lossy = link.points >= (link.lossy ? 1 : LOSSY_POINTS);
+    link.probeAt = now + (link.hasSymptoms() ? 0 : UNPROBED_MILLIS);
   }
 
   /** Why this node should stand aside, if it should. */
@@ -163,7 +193,7 @@ public final class Health {
   public synchronized boolean mayYieldSoon() {
     return !isStrained()
         && all(link -> link.well)
-        && (diskWaitMillis > SICK_DISK_MILLIS / 3 || all(link -> link.points > 0));
+        && (diskWaitMillis > SICK_DISK_MILLIS / 3 || all(Link::hasSymptoms));
   }
 
   /** That peer refuses connections, so it cannot do this node's work. */
@@ -183,10 +213,11 @@ public final class Health {
     if (sickDisk) {
       return Optional.of("its disk is slow");
     }
-    if (all(link -> link.sick)) {
-      return Optional.of("its links are slow");
+    if (all(link -> link.slow || link.lossy)) {
+      return Optional.of(all(link -> link.slow) ? "its links are slow" : "its links lose packets");
     }
-    return all(link -> link.unaskedAnswers >= UNASKED_ANSWERS)
+    int unasked = isStrained() ? STRAIN_MILLIS / ASK_MILLIS : UNASKED_ANSWERS;
+    return all(link -> link.unaskedAnswers >= unasked)
         ? Optional.of("no peer can connect to it")
         : Optional.empty();
   }

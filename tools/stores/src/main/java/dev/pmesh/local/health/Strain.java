@@ -9,33 +9,39 @@ import java.util.List;
 
 /**
  * Whether this machine's own load may be what delays its packets and syncs. Its cores are then busy
- * or withheld by its host, or its links carry over half of the most that they ever have.
+ * or withheld by its host, or its links carry over half of the most bytes or packets that they ever
+ * have.
  */
 final class Strain {
   /** No link is filled by less. */
   private static final long FULL_BYTES_A_MILLI = 10_000;
 
+  /** A tunnel in user space takes a core for some 25. */
+  private static final long FULL_PACKETS_A_MILLI = 10;
+
   private static final Splitter FIELDS = Splitter.on(CharMatcher.anyOf(" :")).omitEmptyStrings();
 
-  private Counts last = new Counts(0, 0, 0, 0, 0);
+  private Counts last = new Counts(0, 0, 0, 0, 0, 0);
   private long mostBytesAMilli;
+  private long mostPacketsAMilli;
 
-  /** Since the machine's start: the ticks of all its cores, and the bytes of all its links. */
-  record Counts(long millis, long ticks, long idle, long stolen, long bytes) {
+  /** Since the machine's start: the ticks of all its cores, and the traffic of all its links. */
+  record Counts(long millis, long ticks, long idle, long stolen, long bytes, long packets) {
     static Counts now() throws IOException {
       long[] cores = numbers(Files.readAllLines(Path.of("/proc/stat")).get(0));
       long ticks = 0;
       for (int i = 0; i < 8; i++) {
         ticks += cores[i];
       }
-      List<String> links = Files.readAllLines(Path.of("/proc/net/dev"));
-      long bytes =
-          links.stream()
+      List<long[]> links =
+          Files.readAllLines(Path.of("/proc/net/dev")).stream()
               .filter(line -> line.contains(":") && !line.strip().startsWith("lo:"))
               .map(Strain::numbers)
-              .mapToLong(link -> link[0] + link[8])
-              .sum();
-      return new Counts(System.nanoTime() / 1_000_000, ticks, cores[3] + cores[4], cores[7], bytes);
+              .toList();
+      long bytes = links.stream().mapToLong(link -> link[0] + link[8]).sum();
+      long packets = links.stream().mapToLong(link -> link[1] + link[9]).sum();
+      long millis = System.nanoTime() / 1_000_000;
+      return new Counts(millis, ticks, cores[3] + cores[4], cores[7], bytes, packets);
     }
   }
 
@@ -47,11 +53,15 @@ final class Strain {
       return false;
     }
     long ticks = now.ticks - before.ticks;
-    long rate = (now.bytes - before.bytes) / Math.max(1, now.millis - before.millis);
-    mostBytesAMilli = Math.max(mostBytesAMilli, rate);
+    long millis = Math.max(1, now.millis - before.millis);
+    long bytes = (now.bytes - before.bytes) / millis;
+    long packets = (now.packets - before.packets) / millis;
+    mostBytesAMilli = Math.max(mostBytesAMilli, bytes);
+    mostPacketsAMilli = Math.max(mostPacketsAMilli, packets);
     return now.idle - before.idle < ticks / 5
         || now.stolen - before.stolen > ticks / 10
-        || rate > Math.max(FULL_BYTES_A_MILLI, mostBytesAMilli / 2);
+        || bytes > Math.max(FULL_BYTES_A_MILLI, mostBytesAMilli / 2)
+        || packets > Math.max(FULL_PACKETS_A_MILLI, mostPacketsAMilli / 2);
   }
 
   private static long[] numbers(String line) {

@@ -2,8 +2,10 @@ package dev.pmesh.local.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.local.health.LinkProbe.Outcome;
 import dev.pmesh.local.health.Strain.Counts;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class HealthTest {
   private long now;
   private final Health health = new Health(2, () -> now);
-  private boolean onlyBusy;
+  private UnaryOperator<Outcome> handshakes = asAnswers -> asAnswers;
   private boolean peersAsk = true;
   private boolean secondIsWell = true;
 
@@ -43,27 +45,56 @@ class HealthTest {
   }
 
   @Test
-  void linksAreSickOnlyIfAllAreSlowerThanUsualForAWhile() {
-    rounds(20, 100, 70);
+  void linksAreSlowAfterASecondAndAHalfUntilThatIsUsual() {
+    rounds(30, 100, 250);
     assertThat(health.reasonToYield()).isEmpty();
-    rounds(1, 9000, 9000);
-    assertThat(health.reasonToYield()).isEmpty();
-    rounds(12, 100, 250);
+    rounds(1, 100, 250);
     assertThat(health.reasonToYield()).contains("its links are slow");
     rounds(20_000, 100, 250);
     assertThat(health.reasonToYield()).isEmpty();
   }
 
   @Test
+  void oneSlowLinkAndAHiccupOfTheOtherAreNoAilment() {
+    rounds(200, 100, 70);
+    assertThat(health.reasonToYield()).isEmpty();
+    rounds(1, 9000, 9000);
+    assertThat(health.reasonToYield()).isEmpty();
+  }
+
+  @Test
+  void linksThatAreQuickOnceASecondAreOnlyBusy() {
+    for (int second = 0; second < 60; second++) {
+      rounds(19, 100, 250);
+      assertThat(health.reasonToYield()).isEmpty();
+      rounds(1, 1, 70);
+    }
+  }
+
+  @Test
+  void steadyLossIsAnAilmentAndBurstsOfItAreNot() {
+    for (int burst = 0; burst < 20; burst++) {
+      handshakes = any -> Outcome.SOME_LOST;
+      rounds(15, 100, 250);
+      assertThat(health.reasonToYield()).isEmpty();
+      handshakes = any -> Outcome.SOUND;
+      rounds(15, 1, 70);
+    }
+    handshakes = any -> Outcome.SOME_LOST;
+    rounds(16, 100, 250);
+    assertThat(health.reasonToYield()).contains("its links lose packets");
+  }
+
+  @Test
   void slowAnswersOverQuickLinksAreNoAilment() {
-    onlyBusy = true;
+    handshakes = any -> Outcome.SOUND;
     rounds(200, 900, 900);
     assertThat(health.reasonToYield()).isEmpty();
   }
 
   @Test
   void aSickNodeStaysAsideWhileAPeerFaltersButNotOnceItHasFailed() {
-    rounds(6, 100, 250);
+    rounds(31, 100, 250);
     assertThat(health.reasonToYield()).isPresent();
     secondIsWell = false;
     rounds(40, 100, 250);
@@ -99,14 +130,16 @@ class HealthTest {
     Strain strain = new Strain();
     assertThat(
             Stream.of(
-                    new Counts(0, 100, 0, 0, 0),
-                    new Counts(250, 200, 40, 5, 1_000_000),
-                    new Counts(500, 300, 45, 5, 2_000_000),
-                    new Counts(750, 400, 85, 35, 3_000_000),
-                    new Counts(1000, 500, 125, 35, 33_000_000),
-                    new Counts(1250, 600, 165, 35, 40_000_000))
+                    new Counts(0, 100, 0, 0, 0, 0),
+                    new Counts(250, 200, 40, 5, 1_000_000, 0),
+                    new Counts(500, 300, 45, 5, 2_000_000, 0),
+                    new Counts(750, 400, 85, 35, 3_000_000, 0),
+                    new Counts(1000, 500, 125, 35, 33_000_000, 0),
+                    new Counts(1250, 600, 165, 35, 40_000_000, 0),
+                    new Counts(1500, 700, 205, 35, 47_000_000, 8000),
+                    new Counts(1750, 800, 245, 35, 48_000_000, 11_000))
                 .map(strain::showsIn))
-        .containsExactly(false, false, true, true, true, false);
+        .containsExactly(false, false, true, true, true, false, true, false);
     Counts real = Counts.now();
     assertThat(real.ticks()).isGreaterThan(real.idle() + real.stolen());
   }
@@ -133,6 +166,9 @@ class HealthTest {
   }
 
   private void probe(int peer, long millis) {
-    health.probeMillis(peer).ifPresent(limit -> health.probed(peer, !onlyBusy && millis > limit));
+    health.probeMillis(peer).stream()
+        .mapToObj(limit -> millis > limit ? Outcome.ALL_LATE : Outcome.SOUND)
+        .map(handshakes)
+        .forEach(outcome -> health.probed(peer, outcome));
   }
 }

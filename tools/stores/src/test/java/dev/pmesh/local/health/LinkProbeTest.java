@@ -2,6 +2,7 @@ package dev.pmesh.local.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.local.health.LinkProbe.Outcome;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -10,19 +11,19 @@ import org.junit.jupiter.api.Test;
 class LinkProbeTest {
   @Test
   void aPeerThatGetsNoTimeToAnswerIsNotLate() throws IOException {
-    assertThat(isLate(LinkProbe.BACKLOG)).isFalse();
+    assertThat(probe(LinkProbe.BACKLOG)).isEqualTo(Outcome.SOUND);
   }
 
   @Test
-  void packetsThatAreDroppedAre() throws IOException {
-    assertThat(isLate(10)).isTrue();
+  void packetsThatAreDroppedAreNoticed() throws IOException {
+    assertThat(probe(10)).isEqualTo(Outcome.SOME_LOST);
   }
 
-  private static boolean isLate(int backlog) throws IOException {
+  private static Outcome probe(int backlog) throws IOException {
     InetAddress host = InetAddress.getLoopbackAddress();
     try (ServerSocket deaf = new ServerSocket(0, backlog, host)) {
       Health health = new Health(1, () -> 0);
-      return new LinkProbe(health, 1, host.getHostAddress(), deaf.getLocalPort()).isLate(2000);
+      return new LinkProbe(health, 1, host.getHostAddress(), deaf.getLocalPort()).probe(2000);
     }
   }
 }
