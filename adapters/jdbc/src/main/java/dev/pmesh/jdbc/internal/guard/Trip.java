@@ -153,7 +153,7 @@ public final class Trip {
    * It takes the guard's two columns, or nulls if there was no row.
    *
    * @return the number of rows that the caller has found or written, or {@link #GENERAL}
-   * @throws ResultWithheldException if a write stands whose result may no longer be read
+   * @throws dev.pmesh.jdbc.ResultWithheldException if a write stands but its result is forbidden
    */
   public int answered(@Nullable String first, @Nullable String second) throws SQLException {
     if (writing == null) {
