@@ -20,7 +20,7 @@ class KnownIssuesTest {
   private static final List<String> LIMITS = List.of("K19", "K23", "K49");
 
   @Test
-  void theReadmeNamesEachBugThatATestIsExpectedToShow() throws IOException {
+  void theManualNamesEachBugThatATestIsExpectedToShow() throws IOException {
     List<String> marked = new ArrayList<>();
     for (Path tests : testFolders()) {
       try (Stream<Path> files = Files.walk(tests)) {
@@ -29,8 +29,10 @@ class KnownIssuesTest {
         }
       }
     }
+    Stream<String> worst = names(ROW, ROOT.resolve("README.md"));
+    Stream<String> others = names(ROW, ROOT.resolve("docs/known-issues.md"));
     Stream<String> listed =
-        names(ROW, ROOT.resolve("README.md")).flatMap(Pattern.compile(", ")::splitAsStream);
+        Stream.concat(worst, others).flatMap(Pattern.compile(", ")::splitAsStream);
 
     marked.removeAll(LIMITS);
     assertThat(marked).isNotEmpty().isSubsetOf(listed.toList());
