@@ -25,6 +25,12 @@ public final class ProcessTrees {
     signal("STOP", descendants(root));
   }
 
+  /** As {@link #pause}, but one descendant runs on. */
+  public static void pauseAllBut(ProcessHandle root, long pid) {
+    signal("STOP", List.of(root));
+    signal("STOP", descendants(root).stream().filter(other -> other.pid() != pid).toList());
+  }
+
   public static void resume(ProcessHandle root) {
     signal("CONT", tree(root));
   }

@@ -48,12 +48,14 @@ final class Replica {
   private Ledger ledger;
   private boolean up;
   private boolean rewound;
-  private boolean hung;
   private int failedStarts;
   private @Nullable Reign followed;
 
   /** Known only while it follows nobody. */
   private @Nullable Holding holding;
+
+  /** What it had confirmed when it hung, until its files have been checked for that. Else 0. */
+  private long owed;
 
   private long restAt;
   private long lastReplayed;
@@ -186,12 +188,13 @@ final class Replica {
 
   /**
    * As {@link #halt}, after an error, which may have come with another disk. A standby that only
-   * hangs is checked against what it had replayed. A primary has no such mark for its commits.
+   * hangs is checked against what it had confirmed. A primary has no such mark for its commits.
    */
   void fail(Exception cause, boolean asPrimary) {
     failedStarts += server.wasStarted() && !up ? 1 : 0;
-    hung = !asPrimary && server.hangs(cause);
-    if (!hung) {
+    long confirmed = !asPrimary && server.hangs(cause) ? server.lastConfirmed() : 0;
+    owed = Math.max(owed, confirmed);
+    if (confirmed == 0) {
       allegiance.doubtDisk();
     }
     halt();
@@ -323,10 +326,10 @@ final class Replica {
       }
       restAt = Keeper.millis() + REST_MILLIS;
       boolean copied = !ledger.folder().equals(folder());
-      if (hung && (copied || now.end() < lastReplayed)) {
+      if (owed > 0 && (copied || now.end() < owed)) {
         allegiance.doubtDisk();
       }
-      hung = false;
+      owed = 0;
       // A folder that was put there may have any log, and the terms beside it may not be its own.
       long noted = copied ? TermFile.read(node.data()) : Long.MAX_VALUE;
       boolean known = !copied || history.has(noted);

@@ -8,6 +8,7 @@ import dev.pmesh.local.Child;
 import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.local.postgres.PostgresNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -41,6 +43,8 @@ final class Server {
 
   private static final int LOOK_MILLIS = 1000;
   private static final Pattern RECOVERY = Pattern.compile(": (startup|walreceiver)\\b");
+
+  private static final String RECEIVED = "coalesce(pg_last_wal_receive_lsn() - '0/0', 0)";
 
   private static final String PROGRESS =
       """
@@ -152,6 +156,26 @@ final class Server {
         && !hasDied()
         && (error instanceof SQLTimeoutException
             || error.getCause() instanceof SocketTimeoutException);
+  }
+
+  /**
+   * The end of all that a hung standby has confirmed, which its memory knows whatever became of its
+   * files. It is 0 if the server cannot tell. Call only before {@link #kill}.
+   */
+  long lastConfirmed() {
+    Child started = Objects.requireNonNull(process);
+    started.resume();
+    close(session);
+    try {
+      session = impatient(node.control());
+      // With the same function, so that the next query needs no lock of a stopped process.
+      long backend = Long.parseLong(query("SELECT pg_backend_pid(), " + RECEIVED));
+      ProcessTrees.pauseAllBut(started.handle(), backend);
+      return Long.parseLong(query("SELECT " + RECEIVED));
+    } catch (SQLException | UncheckedIOException e) {
+      log.warn("The server cannot tell what it has confirmed: {}", e.toString());
+      return 0;
+    }
   }
 
   /**
