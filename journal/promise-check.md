@@ -591,3 +591,39 @@ No service started again, so flows stood still to the end. 0615ed11 syncs the fo
 135 tightenings and a worst stall of 9.7 s. A cut between the two renames would still leave a key and a certificate that do not fit.
 
 **Seed 432** ran twice. The first time, a time limit in the script that launched it ended the control nodes while the history was being read back, so it was never judged.
+
+## Summary of the runs up to 5b97ed11
+
+No run had a forbidden delivery, a broken fence, a weaker label, a lost record or a missing audit record. **One of the 16 failed:** a power cut
+undid half of a certificate's renewal, and no service started again. The renewal now syncs its folder, and a repeat of that run, not counted here, was clean.
+
+| Where | Runs | Transfers | Faults | Tightenings |
+| --- | --- | --- | --- | --- |
+| [14 VMs](../docs/promise-check.md#on-several-machines) of 2 to 4 cores, at `--rate` 2000 or 3000 | 5 | 10,683,125 | 411 | 1,042 |
+| One VM of 8 cores, at `--rate` 500 or less | 11 | 4,151,021 | 851 | 952 |
+| All | 16 | 14,834,146 | 1,262 | 1,994 |
+
+The runs cover every kind of `--faults`, and two [upgrades](../docs/promise-check.md#across-an-upgrade) from the last release. Two of them add 9 partitions and 10 power cuts. Four of those cuts
+hit all brokers at once, and each time one came back with an empty disk. A fault counts once for each process that it hits. The processors are AMD EPYC,
+and runs on several machines were judged with 100 ms of clock skew.
+
+Stalls on one machine come close to their bound of 20 s: the worst was 19.4 s, and three runs shortly before these exceeded it while the cores were full.
+
+`--seconds 260 --recovery 10 --rate 3000 --faults outages` measured single failures on the 14 machines, at 750 calls a second:
+
+| Failure | Measured | Goal |
+| --- | --- | --- |
+| One control node killed, 7 times | Nothing refused. The p99 of that second was at worst 1.5 times the usual: 27.5 ms against 18.4. | Twice the usual |
+| An enforcer killed or frozen, 4 times | Acknowledged within 4.4 s | 6 s |
+| All control nodes killed, twice | First allowed call 1.1 and 1.9 s after all listen, and 2.2 and 4.2 s after their start | 2 s: met only if counted from listening |
+
+Those runs predate most of the fixes in 5b97ed11. Two at 5b97ed11, on 32 cores shared with other work, had no violation:
+
+| Options | Transfers | Faults | Tightenings |
+| --- | --- | --- | --- |
+| `--seed 31 --seconds 130 --faults crashes` | 484,727 | 54 | 27 |
+| `--seed 353 --seconds 300 --rate 500` | 489,817 | 142 | 131 |
+
+In the two surges of `--faults overload`, 9.8 and 7.2 times as many forbidden sends were offered as were audited. Of 13,239 sampled refusals, one took over 0.1 s, and no lease was lost.
+
+[The section above](#the-last-runs) has each run's seed and options, and the planted bugs that the check catches.
