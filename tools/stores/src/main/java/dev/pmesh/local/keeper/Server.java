@@ -3,6 +3,7 @@ package dev.pmesh.local.keeper;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.ProcessTrees;
@@ -17,9 +18,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -166,13 +171,15 @@ final class Server {
     Child started = Objects.requireNonNull(process);
     started.resume();
     close(session);
+    FutureTask<Connection> login = new FutureTask<>(() -> impatient(node.control()));
+    Keeper.spawn("login", login);
     try {
-      session = impatient(node.control());
+      session = Uninterruptibles.getUninterruptibly(login, Duration.ofMillis(HUNG_MILLIS));
       // With the same function, so that the next query needs no lock of a stopped process.
       long backend = Long.parseLong(query("SELECT pg_backend_pid(), " + RECEIVED));
       ProcessTrees.pauseAllBut(started.handle(), backend);
       return Long.parseLong(query("SELECT " + RECEIVED));
-    } catch (SQLException | UncheckedIOException e) {
+    } catch (SQLException | UncheckedIOException | ExecutionException | TimeoutException e) {
       log.warn("The server cannot tell what it has confirmed: {}", e.toString());
       return 0;
     }
