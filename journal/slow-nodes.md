@@ -54,7 +54,7 @@ No node stood aside in a run on a tenth of the fleet at up to 52,000 requests/s,
 
 **"Only kernels take part" was wrong.** On three tenths of the fleet, a primary whose 8 cores were all loading tables stood aside for its links, and the run was lost. Packets there cross a tunnel in user space, which probably waited for those cores.
 So `Strain` now watches the machine. For 5 s after under 20% of its time was idle, over 10% was withheld, or its links carried over half of their peak, no link becomes sick, and a disk must be slow for 5 s.
-The price is that a busy machine with a truly sick link stays. This has only a unit test of its own.
+The price is that a busy machine with a truly sick link stays. It was not enough: a link is now [judged by its best packet](bugs/busy-primary-stands-aside.md).
 
 Two more rules came from reading. A broker that stood aside came back whenever a peer had one slow sync, though that peer now had its work too: it now stays away until a peer refuses connections, or is unwell for 5 s.
 And a keeper that has stood aside calls itself unwell for 20 s, so that a load which makes any primary sick cannot send the lead round.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a standby keeps its vote. A primary's disk is in doubt after any error.
 
-**What is left.** A standby is checked against what it had replayed, and it may have confirmed more. Files that go back to a point between the two, in place, while the server hangs and its keeper runs, would pass. That was read in the code, and not tried.
+**What was left.** [hung-standby-keeps-vote](hung-standby-keeps-vote.md).
 
 **Test.** `HungPrimaryTest`.
