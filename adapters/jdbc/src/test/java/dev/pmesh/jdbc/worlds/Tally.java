@@ -63,8 +63,12 @@ final class Tally {
     return ofAll.size();
   }
 
+  int total(Note note) {
+    return notes.count(note);
+  }
+
   double share(Note note) {
-    return notes.count(note) / (double) statements();
+    return total(note) / (double) statements();
   }
 
   /** Of the statements of the service that may not see secrets. */

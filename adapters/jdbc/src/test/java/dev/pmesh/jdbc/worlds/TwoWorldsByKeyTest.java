@@ -18,7 +18,13 @@ class TwoWorldsByKeyTest {
       assertThat(findings).isEmpty();
       assertThat(campaign.tally.share(Tally.Note.COMPARED)).isGreaterThan(0.25);
       assertThat(campaign.tally.share(Tally.Note.READ_AT_ONCE)).isGreaterThan(0.15);
-      assertThat(campaign.tally.share(Tally.Note.WRITTEN_AT_ONCE)).isGreaterThan(0.03);
+
+      // Writes at once are rare, and their number varies by a few between runs.
+      campaign.run(History.FIRST_BY_KEY + 4, History.FIRST_BY_KEY + 5, 2, 1, false, findings::add);
+      System.out.println(campaign.tally);
+
+      assertThat(findings).isEmpty();
+      assertThat(campaign.tally.total(Tally.Note.WRITTEN_AT_ONCE)).isGreaterThan(149);
     }
   }
 }
