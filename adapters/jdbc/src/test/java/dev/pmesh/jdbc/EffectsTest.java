@@ -198,6 +198,27 @@ class EffectsTest extends OnDatabase {
     }
   }
 
+  @Test
+  void norDoesACopyOfAnyOtherRow() throws SQLException {
+    site.create("CREATE TABLE t_wide (id bigint, body text, n int, remark text)");
+    for (String rows :
+        List.of(
+            "SELECT * FROM notes",
+            "SELECT o.* FROM notes o",
+            "SELECT (o).* FROM notes o",
+            "SELECT * FROM (SELECT NEW.*) o",
+            "TABLE notes")) {
+      site.admin(trigger("AFTER INSERT", "INSERT INTO t_wide " + rows + "; RETURN NULL"));
+      assertThatThrownBy(() -> site.write("INSERT INTO notes VALUES (2, 'b')"), rows)
+          .hasMessageContaining("name the columns");
+    }
+
+    site.admin(
+        trigger("AFTER INSERT", "INSERT INTO t_wide SELECT 2 * count(*) FROM notes; RETURN NULL"));
+    site.write("INSERT INTO notes VALUES (2, 'b')");
+    assertThat(site.admin("SELECT id, remark FROM t_wide")).containsExactly("2|null");
+  }
+
   private static String trigger(String when, String body) {
     return """
         CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$;

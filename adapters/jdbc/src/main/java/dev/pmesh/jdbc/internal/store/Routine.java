@@ -38,7 +38,7 @@ final class Routine {
    * @param columns those that an update may set
    * @param positional whether it is an insert that names no columns
    * @param beforeRow how many values precede {@code NEW.*} or {@code OLD.*}, or -1 with neither
-   * @param spreads whether values follow a star, which brings a row's label along
+   * @param spreads whether a star, which brings a row's label along, ends at an unknown column
    */
   record Write(
       List<String> table,
@@ -193,10 +193,11 @@ final class Routine {
       int list = rest.from() + (tokens.is(rest.from(), "as") ? 2 : 0);
       boolean listed =
           tokens.is(list, "(") && (tokens.is(list + 2, ",") || tokens.is(list + 2, ")"));
-      boolean spreads = IntStream.range(list, rest.to()).anyMatch(i -> tokens.is(i, "*", ","));
-      writes.add(
-          new Write(
-              table, Kind.INSERT, Set.of(), !listed, beforeRow(tokens, list, rest.to()), spreads));
+      int beforeRow = beforeRow(tokens, list, rest.to());
+      int[] stars = IntStream.range(list, rest.to()).filter(i -> expands(tokens, i)).toArray();
+      boolean endsWithRow = stars.length == 1 && beforeRow >= 0 && !tokens.is(stars[0] + 1, ",");
+      boolean spreads = stars.length > 0 && !endsWithRow;
+      writes.add(new Write(table, Kind.INSERT, Set.of(), !listed, beforeRow, spreads));
     }
     if (inserts && !has(tokens, "conflict", "returning")) {
       inserted.add(tokens.get(rest.from() - 1));
@@ -208,6 +209,13 @@ final class Routine {
     if (deletes || merges) {
       writes.add(new Write(table, Kind.DELETE, Set.of(), false, -1, false));
     }
+  }
+
+  /** Whether it stands for all the columns of a row. */
+  private static boolean expands(Tokens tokens, int at) {
+    return tokens.is(at, "table")
+        || tokens.is(at - 1, ".", "*")
+        || (tokens.is(at, "*") && AFTER_A_STAR.contains(tokens.get(at + 1).text()));
   }
 
   private static int beforeRow(Tokens tokens, int from, int to) {
