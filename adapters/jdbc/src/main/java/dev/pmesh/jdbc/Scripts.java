@@ -23,6 +23,7 @@ final class Scripts {
           "catalog.sql",
           "own.sql",
           "returns.sql",
+          "positions.sql",
           "bypass.sql",
           "fills.sql",
           "shapes.sql",

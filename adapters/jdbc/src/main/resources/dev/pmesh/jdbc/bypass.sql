@@ -37,26 +37,6 @@ BEGIN
   END IF;
 END $$;
 
--- An insert that names no columns gives the label's column the value of the one after it, and so on.
--- If there is none after it, a copy of a row may bring its label.
-CREATE OR REPLACE FUNCTION pmesh.is_shifted(target regclass, given text) RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-  later text[] := ARRAY(SELECT a.attname FROM pg_attribute l JOIN pg_attribute a USING (attrelid)
-    WHERE attrelid = target AND l.attname = 'pmesh_label' AND l.atthasdef AND a.attnum > l.attnum AND NOT a.attisdropped);
-  callers text;
-BEGIN
-  IF given IS DISTINCT FROM pmesh.unfilled() THEN
-    RETURN later <> '{}'
-      OR NOT pmesh.covers((SELECT string_agg(high_water, ',') FROM pmesh.tables) || ',-,EAA,*', given || ',-');
-  ELSIF later = '{}' THEN
-    RETURN false;
-  END IF;
-  -- Only the statement's text tells the word DEFAULT from no value.
-  GET DIAGNOSTICS callers = PG_CONTEXT;
-  RETURN current_query() || ';' || callers ~* '\minsert\M[^(;]*\mvalues\s*\(.*,\s*default\s*,';
-END $$;
-
 -- Sees to a row or a statement that no guard labelled. Gives the label for a row that is inserted.
 CREATE OR REPLACE FUNCTION pmesh.bypassed(part regclass, level text, op text, given text, former text, place tid)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -96,6 +76,8 @@ BEGIN
         RAISE invalid_parameter_value USING MESSAGE =
           format('an insert into %s gives pmesh_label a value that is no label: name the columns', part);
       END IF;
+    ELSIF level = 'STATEMENT' THEN
+      PERFORM set_config('pmesh.checked', '', true);
     END IF;
   ELSIF (own.kind = 'write' OR (own.kind, op) IN (('load', 'INSERT'), ('correction', 'UPDATE')))
     IS NOT TRUE OR level = 'STATEMENT' AND NOT pmesh.is_connected(own.pid) THEN
