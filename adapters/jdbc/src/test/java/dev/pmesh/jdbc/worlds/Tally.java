@@ -63,12 +63,8 @@ final class Tally {
     return ofAll.size();
   }
 
-  int total(Note note) {
-    return notes.count(note);
-  }
-
   double share(Note note) {
-    return total(note) / (double) statements();
+    return notes.count(note) / (double) statements();
   }
 
   /** Of the statements of the service that may not see secrets. */

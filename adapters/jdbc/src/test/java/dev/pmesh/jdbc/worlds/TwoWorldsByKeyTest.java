@@ -24,7 +24,7 @@ class TwoWorldsByKeyTest {
       System.out.println(campaign.tally);
 
       assertThat(findings).isEmpty();
-      assertThat(campaign.tally.total(Tally.Note.WRITTEN_AT_ONCE)).isGreaterThan(149);
+      assertThat(campaign.tally.share(Tally.Note.WRITTEN_AT_ONCE)).isGreaterThan(0.03);
     }
   }
 }
