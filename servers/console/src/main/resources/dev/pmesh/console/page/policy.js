@@ -141,7 +141,7 @@ function earlier({ open, stores, gaps, memory }) {
       entry.path.join(' → ') || `Allowed during a gap: ${some(gaps).join('; ')}`,
     ]),
     stores.length > 200 && faint(`${number(stores.length - 200)} more; pmesh policy diff --json lists all.`),
-    part('Services that must restart under it, unless the owner waives their memory', ['Services', 'Open', 'Waived'], memory, (entry) => [
+    part('Services that must restart under it', ['Services', 'Open', 'Waived'], memory, (entry) => [
       pills(some(entry.names)),
       pills(entry.open, 'bad'),
       pills(entry.waived),
