@@ -65,3 +65,7 @@ On 596 cores, with slices, every shard loaded within 137 s. The rate did not hol
   The largest was 279 KB, with five windows.
 
 The five fleets took 301 core-hours. Next: mend or remove the rule on links, and use copies of equal size.
+
+## The fourth question
+
+With the rule on links mended and copies of equal size, do three tenths hold 120,000, or else 90,000, and are the promises kept? What do the three faults then cost?
