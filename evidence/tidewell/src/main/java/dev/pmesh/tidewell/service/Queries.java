@@ -60,8 +60,8 @@ final class Queries {
   private static Provenance truth(ResultSet row, int width) throws SQLException {
     Provenance truth = Provenance.NONE;
     for (int table = 0; table < width; table++) {
-      if (row.getBytes(2 * table + 1).length == 0) {
-        throw new SQLException("a join returned an empty payload");
+      if (row.getBytes(2 * table + 1) == null) {
+        throw new SQLException("a join returned no payload");
       }
       truth = truth.join(Truths.fromBits(row.getString(2 * table + 2)));
     }
