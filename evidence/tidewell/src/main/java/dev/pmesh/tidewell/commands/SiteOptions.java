@@ -44,7 +44,7 @@ final class SiteOptions {
       names = "--linger",
       paramLabel = "S",
       description =
-          "Seconds that nodes stay up for other machines to judge. Default: ${DEFAULT-VALUE}.")
+          "The most seconds that nodes stay up for others to judge. Default: ${DEFAULT-VALUE}.")
   private double linger = 60;
 
   @Option(

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.run;
 
+import com.google.common.io.Closer;
 import dev.pmesh.checker.Findings;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -9,6 +10,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -19,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves the findings of all machines into the first one's share. One machine's offsets are
- * scattered and take a megabyte, while those of all together are a few long runs.
+ * scattered and take a megabyte, while those of all together are a few long runs. Judges read other
+ * machines' nodes, so no machine leaves the gathering before all have come or the time is up.
  */
 record Gathering(InetSocketAddress first, Credentials operator) {
   private static final Logger LOG = LoggerFactory.getLogger(Gathering.class);
@@ -29,12 +32,14 @@ record Gathering(InetSocketAddress first, Credentials operator) {
   /** On the first machine: its own findings, with those that so many others bring in time. */
   Findings collect(Findings own, int others, BooleanSupplier inTime) throws IOException {
     List<Findings> all = new ArrayList<>(List.of(own));
-    try (var server = (SSLServerSocket) tls().getServerSocketFactory().createServerSocket()) {
+    try (Closer waiting = Closer.create();
+        var server = (SSLServerSocket) tls().getServerSocketFactory().createServerSocket()) {
       server.setNeedClientAuth(true);
       server.setSoTimeout(PAUSE_MILLIS);
       server.bind(first, others);
       while (all.size() <= others && inTime.getAsBoolean()) {
-        try (Socket other = server.accept()) {
+        try {
+          Socket other = waiting.register(server.accept());
           other.setSoTimeout(PATIENCE_MILLIS);
           var in = new DataInputStream(other.getInputStream());
           all.add(Json.MAPPER.readValue(in.readNBytes(in.readInt()), Findings.class));
@@ -58,6 +63,7 @@ record Gathering(InetSocketAddress first, Credentials operator) {
         out.writeInt(json.length);
         out.write(json);
         if (socket.getInputStream().read() == 0) {
+          awaitClosing(socket, inTime);
           return Findings.merge(List.of());
         }
       } catch (IOException e) {
@@ -65,6 +71,22 @@ record Gathering(InetSocketAddress first, Credentials operator) {
       }
     }
     return own;
+  }
+
+  private static void awaitClosing(Socket socket, BooleanSupplier inTime) {
+    while (inTime.getAsBoolean()) {
+      try {
+        socket.setSoTimeout(PAUSE_MILLIS);
+        if (socket.getInputStream().read() < 0) {
+          return;
+        }
+      } catch (SocketTimeoutException e) {
+        LOG.trace("Others are still judging", e);
+      } catch (IOException e) {
+        LOG.debug("The first machine has left", e);
+        return;
+      }
+    }
   }
 
   private SSLContext tls() {

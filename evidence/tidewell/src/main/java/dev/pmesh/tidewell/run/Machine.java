@@ -227,17 +227,19 @@ final class Machine {
       if (site.alone()) {
         return own;
       }
+      say("waiting for the other machines' findings");
       var gathering =
           new Gathering(layout.gathering(), cluster.folder().credentials(Role.OPERATOR));
       BooleanSupplier inTime = () -> clock.micros() < drainedBy + RunClock.micros(site.linger());
       return site.host() == 0
           ? gathering.collect(own, plan.hosts() - 1, inTime)
           : gathering.bring(own, inTime);
-    } finally {
+    } catch (IOException | RuntimeException | Error e) {
       if (plan.hosts() > 1) {
-        say("staying up for the other machines");
+        say("staying up for the other machines, after " + e);
         clock.sleepUntil(drainedBy + RunClock.micros(site.linger()));
       }
+      throw e;
     }
   }
 

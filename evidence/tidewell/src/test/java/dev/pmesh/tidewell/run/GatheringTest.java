@@ -1,6 +1,7 @@
 package dev.pmesh.tidewell.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.checker.Count;
 import dev.pmesh.checker.Findings;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +40,22 @@ class GatheringTest {
 
     assertThat(gathering.collect(blocks(4), 1, () -> true).count(Count.BLOCKS)).isEqualTo(7);
     assertThat(left.get().count(Count.BLOCKS)).isZero();
+  }
+
+  @Test
+  void aMachineStaysUntilTheLastHasBroughtItsFindings() throws Exception {
+    var polls = new AtomicInteger();
+    BooleanSupplier counting = () -> polls.incrementAndGet() > 0;
+    var all = new FutureTask<>(() -> gathering.collect(blocks(4), 2, counting));
+    new Thread(all).start();
+    var early = new FutureTask<>(() -> gathering.bring(blocks(3), () -> true));
+    new Thread(early).start();
+    await().until(() -> polls.get() > 10);
+
+    assertThat(early).isNotDone();
+    assertThat(gathering.bring(blocks(2), () -> true).count(Count.BLOCKS)).isZero();
+    assertThat(early.get().count(Count.BLOCKS)).isZero();
+    assertThat(all.get().count(Count.BLOCKS)).isEqualTo(9);
   }
 
   @Test
