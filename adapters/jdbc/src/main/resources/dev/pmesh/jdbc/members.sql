@@ -20,3 +20,20 @@ CREATE OR REPLACE FUNCTION pmesh.member(id text) RETURNS int8 LANGUAGE sql STABL
       AND lpad(split_part(id, '.', 1), 31, '0') <= lpad('9223372036854775807', 31, '0') COLLATE "C"
       THEN split_part(id, '.', 1)::int8
     ELSE pmesh.hashed_member(id) END $$;
+
+-- The members of a group. A ninth says that they are more than a label names.
+CREATE OR REPLACE FUNCTION pmesh.few_with(few int8[], member int8) RETURNS int8[]
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE COST 10 AS $$
+BEGIN
+  IF cardinality(few) > 8 OR member = ANY (few) THEN
+    RETURN few;
+  END IF;
+  RETURN few || member;
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.few_of_both(int8[], int8[]) RETURNS int8[]
+LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE AS $$
+  SELECT ARRAY(SELECT DISTINCT unnest($1 || $2) LIMIT 9) $$;
+
+CREATE OR REPLACE AGGREGATE pmesh.few(int8) (SFUNC = pmesh.few_with, STYPE = int8[], SSPACE = 96,
+  INITCOND = '{}', COMBINEFUNC = pmesh.few_of_both, PARALLEL = SAFE);

@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EnrolledSampleTest extends OnDatabase {
   private static final String OBJECTS =
       """
-      SELECT pg_get_functiondef(oid) || has_function_privilege('pmesh_guard', oid, 'EXECUTE')
+      SELECT CASE prokind WHEN 'a' THEN oid::regprocedure::text ELSE pg_get_functiondef(oid) END
+        || has_function_privilege('pmesh_guard', oid, 'EXECUTE')
         || has_function_privilege('public', oid, 'EXECUTE')
       FROM pg_proc WHERE pronamespace = 'pmesh'::regnamespace AND proname <> 'at'
       UNION ALL SELECT concat_ws(' ', c.oid::regclass, relacl, relrowsecurity, relforcerowsecurity, attname,

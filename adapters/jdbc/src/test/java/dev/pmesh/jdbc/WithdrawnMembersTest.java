@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consent in SQL. Ann, who is member 1, has withdrawn from ads. */
 class WithdrawnMembersTest extends OnDatabase {
@@ -136,22 +138,61 @@ class WithdrawnMembersTest extends OnDatabase {
   }
 
   @Test
-  void aFetchedResultThatCannotLeaveHerOutEndsUnlessItIsATotalOrOfOthers() throws SQLException {
+  void aFetchedResultThatCannotLeaveHerOutEndsUnlessItIsOfOthers() throws SQLException {
     for (String query :
         List.of(
-            "SELECT name, count(*) FROM members GROUP BY id",
+            "SELECT count(*) FROM members",
             "SELECT DISTINCT name FROM members WHERE id IN (2, 3)",
             "SELECT unnest(ARRAY[name]) FROM members",
             "SELECT q.name FROM t_likes, (SELECT DISTINCT name FROM members) q")) {
       assertFails("40001", () -> readAfterCyWithdraws(query));
     }
-    assertThat(readAfterCyWithdraws("SELECT count(*) FROM members")).containsExactly("2");
     assertThat(readAfterCyWithdraws("SELECT DISTINCT name FROM members WHERE id IN (1, 2)"))
         .containsExactly("Bo");
     assertThat(
             readAfterCyWithdraws(
                 "SELECT name FROM members m WHERE EXISTS (SELECT FROM t_likes WHERE member = m.id)"))
         .containsExactly("Bo");
+  }
+
+  @Test
+  void aTotalOutlastsAWithdrawalOnlyIfItIsOfMoreThanEightMembers() throws SQLException {
+    site.admin(
+        "INSERT INTO members (id, name, city) SELECT n, 'A', 'Oslo' FROM generate_series(4, 11) n");
+    for (String query :
+        List.of(
+            "SELECT count(*), max(name) FROM members",
+            "SELECT count(*), (SELECT max(m.name)) FROM members m",
+            "SELECT name, (SELECT count(*) FROM t_cities) FROM members",
+            "SELECT unnest(ARRAY[name, 'count(']) FROM members",
+            "SELECT sum(id) FROM members WHERE name = 'Cy'",
+            "SELECT sum(id) FILTER (WHERE name = 'Cy') FROM members",
+            "SELECT avg(CASE name WHEN 'Cy' THEN id ELSE 0 END) FROM members",
+            "SELECT count(nullif(name, 'A')) FROM towns",
+            "SELECT count(*) FROM members WHERE name = 'Cy' GROUP BY ()",
+            "SELECT count(*) FROM members WHERE name = 'Cy' GROUP BY ROLLUP (city)",
+            "SELECT city, count(*) FROM members WHERE id < 11 GROUP BY 1")) {
+      assertFails("40001", () -> readAfterCyWithdraws(query));
+    }
+    for (String from : List.of("members", "towns", "(SELECT city FROM members) q")) {
+      assertThat(readAfterCyWithdraws("SELECT count(*) FROM " + from)).containsExactly("10");
+      assertThat(
+              readAfterCyWithdraws(
+                  "SELECT city, count(*) FROM " + from + " GROUP BY 1 ORDER BY 1 LIMIT 5"))
+          .containsExactly("Oslo|9", "Rome|1");
+    }
+    assertThat(
+            readAfterCyWithdraws(
+                "SELECT sum(DISTINCT id ORDER BY id), count(*) FILTER (WHERE name = 'Bo') FROM members"))
+        .containsExactly("65|1");
+  }
+
+  @Test
+  void aGroupThatIsHersAloneIsLeftOut() throws SQLException {
+    for (String figure : List.of("count(*)", "max(1)")) {
+      assertThat(readAfterCyWithdraws("SELECT name, " + figure + " FROM members GROUP BY id"))
+          .containsExactly("Bo|1");
+    }
   }
 
   private List<String> readAfterCyWithdraws(String query) throws SQLException {
@@ -165,13 +206,14 @@ class WithdrawnMembersTest extends OnDatabase {
     }
   }
 
-  @Test
-  void aChunkThatTheEngineHoldsLosesHerRow() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {NAMES, "SELECT name, count(*) FROM members GROUP BY 1 ORDER BY 1"})
+  void aChunkThatTheEngineHoldsLosesHerRow(String query) throws SQLException {
     Connection ads = site.connection("ads");
     try (Scope zone = site.enter("ads");
         Statement export = ads.createStatement()) {
       RelayedRows.Chunk held =
-          export.executeQuery(NAMES).unwrap(RelayedRows.class).nextRows(9, 999);
+          export.executeQuery(query).unwrap(RelayedRows.class).nextRows(9, 999);
       assertThat(held.stillConsenting(held.rows())).hasSize(2);
       site.mesh.withdraw(2, "ads");
       assertThat(held.stillConsenting(held.rows()))

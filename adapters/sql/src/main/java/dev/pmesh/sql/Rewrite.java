@@ -1,6 +1,8 @@
 package dev.pmesh.sql;
 
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a guard adds to a statement as it is regenerated. Each hook adds nothing by default. */
@@ -67,6 +69,20 @@ public interface Rewrite {
    * is none, or in the select list of a query that {@link Analysis#extensible()}.
    */
   default List<Sql> appended() {
+    return List.of();
+  }
+
+  /**
+   * How a query groups its rows.
+   *
+   * @param keyed whether only a group with rows is in the result
+   * @param totals for each count, sum and average, the condition under which a row adds to it
+   * @param screened names the screened column of a scan
+   */
+  record Grouping(boolean keyed, List<Sql> totals, BiFunction<Scan, String, String> screened) {}
+
+  /** Aggregates after the own columns of a query whose rows are groups. */
+  default List<Sql> ofGroups(Supplier<Grouping> grouping) {
     return List.of();
   }
 }

@@ -29,12 +29,16 @@ public record Scan(
     List<Tie> ties,
     Place place) {
 
-  /** Unless it is lost, each row of the result has one row of the scan at most. */
+  /** In the first two, each row of the result has one row of the scan at most. */
   public enum Place {
     /** Its columns can be {@linkplain Rewrite#appended appended}. */
     OUTERMOST,
     /** Its {@linkplain Rewrite#screen screened} column can, under the name {@link #handedUp}. */
     NESTED,
+    /** Each row of the result is a {@linkplain Rewrite#ofGroups group} of its rows. */
+    GROUPED,
+    /** The same, with no other aggregate than counts, sums and averages. */
+    SUMMED,
     LOST
   }
 

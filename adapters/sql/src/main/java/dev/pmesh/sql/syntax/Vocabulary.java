@@ -33,7 +33,7 @@ public final class Vocabulary {
   static final Set<String> SPECIAL_FORMS =
       words("coalesce extract greatest grouping least nullif overlay position row substring trim");
 
-  static final Set<String> AGGREGATES =
+  public static final Set<String> AGGREGATES =
       words(
           """
           array_agg avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop covar_samp

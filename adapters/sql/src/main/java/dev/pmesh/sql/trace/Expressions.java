@@ -58,6 +58,9 @@ final class Expressions {
       Leaf leaf = node instanceof SqlIdentifier ? outline.leaf(node) : function(node);
       if (leaf != null && outline.maySumUp(leaf)) {
         omissions.countSummary();
+        if (!leaf.parts().isEmpty()) {
+          queries.trace.groups.note(leaf, queries.trace.isOutermost());
+        }
       }
       if (node instanceof SqlIdentifier) {
         reference(outline.bind(node), scope, clause);

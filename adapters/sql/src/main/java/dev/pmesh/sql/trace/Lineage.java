@@ -7,14 +7,17 @@ import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the scans of which each result row has one row at most, through views and subqueries in
@@ -33,10 +36,15 @@ final class Lineage {
   /** A scan, and a token of the FROM clause that has its rows. */
   private record Reached(TableUse use, int token, boolean nested) {}
 
+  /** A query without its WITH and ORDER BY. */
+  static SqlNode body(SqlNode query) {
+    SqlNode body = query instanceof SqlOrderBy ordered ? ordered.query : query;
+    return body instanceof SqlWith with ? with.body : body;
+  }
+
   /** Whether it is one SELECT with no groups. Its outline tells of aggregates. */
   static boolean isUngrouped(SqlNode query) {
-    SqlNode body = query instanceof SqlOrderBy ordered ? ordered.query : query;
-    return (body instanceof SqlWith with ? with.body : body) instanceof SqlSelect select
+    return body(query) instanceof SqlSelect select
         && select.getGroup() == null
         && select.getHaving() == null;
   }
@@ -89,20 +97,37 @@ final class Lineage {
   }
 
   void settle(Select outermost) {
-    for (Reached each : reachedBy(outermost)) {
+    for (Reached each : reachedBy(outermost, null)) {
       each.use.place = each.nested ? Scan.Place.NESTED : Scan.Place.OUTERMOST;
     }
   }
 
-  private List<Reached> reachedBy(Select select) {
+  /**
+   * The same for an outermost SELECT with groups. Gives the scans that hand their column up.
+   *
+   * @param flat whether no subquery in its text regroups rows
+   */
+  Set<Integer> settleGrouped(Queries binder, Scan.Place place, boolean flat) {
+    Set<Integer> nested = new HashSet<>();
+    for (Reached each :
+        reachedBy(Objects.requireNonNull(binder.lastSelect), flat ? binder.outline : null)) {
+      each.use.place = place;
+      if (each.nested) {
+        nested.add(each.use.index);
+      }
+    }
+    return nested;
+  }
+
+  private List<Reached> reachedBy(Select select, @Nullable Outline flat) {
     List<Reached> all = new ArrayList<>();
     for (Input item : select.inputs()) {
       TableUse use = item.use();
       Inner query = inner.get(item);
       if (use != null && !use.enclosed()) {
         all.add(new Reached(use, use.token, false));
-      } else if (query != null && !query.outline.regroupsRows()) {
-        for (Reached each : reachedBy(query.select)) {
+      } else if (query != null && (query.outline == flat || !query.outline.regroupsRows())) {
+        for (Reached each : reachedBy(query.select, flat)) {
           int from = from(query.outline.template().tokens(), each.token);
           if (from > 0) {
             query.outline.template().append(from - 1, (rewrite, out) -> handUp(each, rewrite, out));

@@ -150,6 +150,8 @@ public final class Statements {
       template.append(
           parsed.selectListEnd() - 1,
           (rewrite, out) -> rewrite.appended().forEach(column -> out.add(", ").add(column)));
+    } else {
+      trace.groups.settle(parsed, outputs.size(), queries);
     }
     if (extensible
         && trace.locking()

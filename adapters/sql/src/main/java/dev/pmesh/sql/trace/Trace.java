@@ -26,6 +26,7 @@ final class Trace {
   final List<Change> changes = new ArrayList<>();
   final KeyRanges ranges = new KeyRanges();
   final Lineage lineage = new Lineage();
+  final Groups groups = new Groups();
   final Omissions omissions = new Omissions();
 
   /** Whether a FROM clause has an {@code unnest} that may give more columns than are known. */
@@ -114,6 +115,10 @@ final class Trace {
 
   boolean isInQuery() {
     return depth > 0;
+  }
+
+  boolean isOutermost() {
+    return depth == 1;
   }
 
   void outerJoin() {

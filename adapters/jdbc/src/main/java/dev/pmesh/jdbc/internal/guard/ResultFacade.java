@@ -155,7 +155,7 @@ final class ResultFacade extends Facade {
         moved = undelivered;
       } else if (method.getName().equals("nextRows")) {
         RowMembers members = rows.members();
-        List<long[]> held = new ArrayList<>();
+        List<RowMembers.Named> held = new ArrayList<>();
         moved =
             Getters.chunk(
                 physical,

@@ -18,6 +18,7 @@ final class RowMembers {
   private final ResultSet rows;
   private final int first;
   private final int last;
+  private final @Nullable GroupMembers groups;
 
   /** Whether a screen admits all whom the rows may hold and do not name. */
   private final Predicate<Screen> admitsUnnamed;
@@ -26,16 +27,19 @@ final class RowMembers {
   private long version = -1;
 
   RowMembers(ResultSet rows, int count) throws SQLException {
-    this(rows, count, any -> true);
+    this(rows, count, null, any -> true);
   }
 
-  RowMembers(ResultSet rows, int count, Predicate<Screen> admitsUnnamed) throws SQLException {
+  RowMembers(
+      ResultSet rows, int count, @Nullable GroupMembers groups, Predicate<Screen> admitsUnnamed)
+      throws SQLException {
     this.rows = rows;
     ResultSetMetaData columns = rows.getMetaData();
     int at = columns.getColumnCount();
     while (count > 0 && !columns.getColumnLabel(at).startsWith("pmesh_member_")) {
       at--;
     }
+    this.groups = groups;
     this.last = at;
     this.first = at - count + 1;
     this.admitsUnnamed = admitsUnnamed;
@@ -67,28 +71,41 @@ final class RowMembers {
         return false;
       }
     }
-    return true;
+    return groups == null || groups.consent(groups.ofRow(), now);
+  }
+
+  /** Says whether those of one row consent. */
+  interface Named {
+    boolean consent(Screen now) throws SQLException;
   }
 
   /** Those of the current row, for {@link #withdrawnAmong}. */
-  long[] named() throws SQLException {
+  Named named() throws SQLException {
+    GroupMembers grouped = groups;
+    if (grouped != null) {
+      List<Long[]> row = grouped.ofRow();
+      return now -> grouped.consent(row, now);
+    }
     long[] members = new long[last - first + 1];
     for (int i = 0; i < members.length; i++) {
       members[i] = rows.getLong(first + i);
     }
-    return members;
+    return now -> {
+      for (long member : members) {
+        if (!now.admits(member)) {
+          return false;
+        }
+      }
+      return true;
+    };
   }
 
   /** The positions of the earlier rows that have lost a member's consent. */
-  BitSet withdrawnAmong(List<long[]> held, Readers readers) throws SQLException {
+  BitSet withdrawnAmong(List<Named> held, Readers readers) throws SQLException {
     Screen now = screenOrEnd(readers);
     BitSet gone = new BitSet();
     for (int row = 0; row < held.size(); row++) {
-      for (long member : held.get(row)) {
-        if (!now.admits(member)) {
-          gone.set(row);
-        }
-      }
+      gone.set(row, !held.get(row).consent(now));
     }
     return gone;
   }

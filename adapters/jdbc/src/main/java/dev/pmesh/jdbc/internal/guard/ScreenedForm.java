@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.internal.guard.GroupMembers.Kind;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
@@ -7,6 +8,7 @@ import dev.pmesh.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,26 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
             String key =
                 scan.place() == Scan.Place.NESTED ? whose.key(scan.handedUp()) : whose.key(scan);
             columns.add(Sql.of(key + " AS pmesh_member_" + index));
+          });
+      return columns;
+    }
+
+    @Override
+    public List<Sql> ofGroups(Supplier<Grouping> found) {
+      Grouping grouping = found.get();
+      Sql all = Sql.of("true");
+      List<Sql> columns = new ArrayList<>();
+      form.shown.forEach(
+          (index, whose) -> {
+            Scan scan = analysis.scans().get(index);
+            String key = whose.key(grouping.screened().apply(scan, whose.column()));
+            // The server computes equal aggregates once.
+            columns.add((grouping.keyed() ? Kind.ROW : Kind.TOTAL).column(key, all));
+            if (scan.place() == Scan.Place.SUMMED) {
+              grouping.totals().forEach(adds -> columns.add(Kind.TOTAL.column(key, adds)));
+            } else {
+              columns.add(Kind.VALUE.column(key, all));
+            }
           });
       return columns;
     }

@@ -8,7 +8,6 @@ import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Limits;
-import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * Runs a statement under a policy that asks for consent. For a reader that needs it, the rows of
@@ -35,13 +33,6 @@ final class Screening {
   private static final int FEW = 2000;
 
   private static final int TRIES = 3;
-
-  /** These lose track of a row's member, and make no aggregate of it. */
-  private static final Pattern REGROUPS =
-      Pattern.compile("(?i)\\b(select distinct|group by|over|union|intersect|except)\\b");
-
-  /** Without those, these make one figure of all members, which no withdrawal recalls. */
-  private static final Pattern TOTALS = Pattern.compile("(?i)\\b(count|sum|avg)\"? ?\\(");
 
   private final Session session;
   private final Plans plans;
@@ -94,7 +85,9 @@ final class Screening {
     }
     Plan screened = plans.screened(plan, new ScreenedForm(byRows, shown));
     session.attribute(with(screen.subjects()));
-    if (mayHoldUnnamedMembers()) {
+    boolean unnamed = mayHoldUnnamedMembers();
+    boolean groups = showsGroups();
+    if (unnamed || groups) {
       long[] exceptions =
           allPinned
               ? listed.stream().filter(m -> !refused.contains(m)).mapToLong(m -> m).toArray()
@@ -105,7 +98,13 @@ final class Screening {
               ? newest -> Arrays.stream(exceptions).allMatch(newest::admits)
               : RowMembers.admitsAllOf(exceptions, byDefault);
       Outcome outcome = execution.run(screened, leavingOut(exceptions, byDefault));
-      return outcome.watching(new RowMembers(rows(outcome), shown.size(), goesOn));
+      ResultSet rows = rows(outcome);
+      return outcome.watching(
+          new RowMembers(
+              rows,
+              groups ? 0 : shown.size(),
+              groups ? new GroupMembers(rows, plan.width(), goesOn) : null,
+              unnamed ? goesOn : any -> true));
     }
     for (int tries = 0; tries < TRIES && (allPinned || mayTryFirst()); tries++) {
       long[] seen = refused.stream().mapToLong(member -> member).toArray();
@@ -194,11 +193,13 @@ final class Screening {
 
   /** Such a result cannot leave out one who withdraws while it runs, and so ends. */
   private boolean mayHoldUnnamedMembers() {
-    if (analysis.kind() != Kind.SELECT || byRows.entrySet().stream().allMatch(this::isNamed)) {
-      return false;
-    }
-    String text = analysis.render(Rewrite.NONE).text();
-    return REGROUPS.matcher(text).find() || !TOTALS.matcher(text).find();
+    return analysis.kind() == Kind.SELECT && !byRows.entrySet().stream().allMatch(this::isNamed);
+  }
+
+  private boolean showsGroups() {
+    return shown.keySet().stream()
+        .map(scan -> analysis.scans().get(scan).place())
+        .anyMatch(place -> place == Scan.Place.GROUPED || place == Scan.Place.SUMMED);
   }
 
   private boolean isNamed(Map.Entry<Integer, Whose> scan) {
