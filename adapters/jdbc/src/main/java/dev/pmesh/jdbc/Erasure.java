@@ -19,6 +19,7 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Change;
+import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
@@ -36,6 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Finds and removes members' rows in the tables that a policy lists under {@code subjects}. It
@@ -47,6 +50,16 @@ public final class Erasure {
       """
       SELECT nspname, relname FROM pmesh.tables JOIN pg_class c ON c.oid = rel
       JOIN pg_namespace n ON n.oid = relnamespace ORDER BY id""";
+
+  /** No index has them all. The first test is the cheaper one. */
+  private static final String SPELLINGS =
+      """
+      SELECT DISTINCT id FROM (SELECT %s::text COLLATE "C" FROM %s) r (id)
+      WHERE CASE WHEN strpos(lower(id), ?) > 0 THEN pmesh.member(id) = ? END""";
+
+  /** A number's digits, or the first of a UUID. */
+  private static final Pattern IN_EACH_SPELLING =
+      Pattern.compile("-?(\\d+|\\p{XDigit}{8})(-[-\\p{XDigit}]{27})?");
 
   private final Connection operator;
   private final Policy policy;
@@ -87,9 +100,17 @@ public final class Erasure {
   /** The number of a member's rows in each table that has any. */
   public Map<String, Long> count(String member) throws SQLException {
     Map<String, Long> counts = new TreeMap<>();
-    asOperator(() -> count(spellings(member)))
+    asOperator(() -> count(spellings(member, true)))
         .forEach((table, rows) -> counts.put(table.name(), rows));
     return counts;
+  }
+
+  /**
+   * The other ids in these tables that stand for the same number, as {@code 007} does for 7. They
+   * may be other members', so {@link #erase} leaves their rows.
+   */
+  public Set<String> lookalikes(String member) throws SQLException {
+    return asOperator(() -> spellings(member, false));
   }
 
   /**
@@ -102,7 +123,7 @@ public final class Erasure {
   @CanIgnoreReturnValue
   public Map<String, Long> erase(String member, String who, Consumer<AuditEvent> audit)
       throws SQLException {
-    return erase(spellings(member), who, audit);
+    return erase(asOperator(() -> spellings(member, true)), who, audit);
   }
 
   /**
@@ -135,7 +156,7 @@ public final class Erasure {
     try (Statement scan = operator.createStatement()) {
       scan.setFetchSize(10_000);
       for (ResultSet rows = scan.executeQuery(query); rows.next(); ) {
-        if (policy.consent().isErased(Members.key(rows.getString(1)))) {
+        if (policy.consent().isErased(rows.getString(1))) {
           ids.add(rows.getString(1));
         }
       }
@@ -273,9 +294,24 @@ public final class Erasure {
     return Objects.requireNonNull(tables.get(table));
   }
 
-  private static Set<String> spellings(String member) {
-    long unused = Members.checkedKey(member);
-    return Members.spellings(member);
+  /** The ids with a member's key that have her own form, or that have another and are in use. */
+  private Set<String> spellings(String member, boolean own) throws SQLException {
+    long key = Members.checkedKey(member);
+    String plain = Members.plain(member);
+    Set<String> ids = new TreeSet<>(Set.of(member));
+    if (own || !count(Set.of(plain)).isEmpty()) {
+      ids.add(plain);
+    }
+    Matcher common = IN_EACH_SPELLING.matcher(plain);
+    for (Table table : common.matches() ? tables.keySet() : Set.<Table>of()) {
+      if (whose(table).type() == KeyType.TEXT || whose(table).type() == KeyType.CHAR) {
+        String query =
+            SPELLINGS.formatted(Sql.quote(whose(table).column()), table.relation().sqlName());
+        ids.addAll(Queries.run(operator, query, common.group(1), key));
+      }
+    }
+    ids.removeIf(id -> Members.form(id).equals(Members.form(member)) != own);
+    return ids;
   }
 
   private <T> T asOperator(Queries.Work<T> work) throws SQLException {

@@ -16,9 +16,9 @@ CREATE OR REPLACE FUNCTION pmesh.member(id text) RETURNS int8 LANGUAGE sql STABL
     WHEN length(id) NOT BETWEEN 1 AND 1024 OR id ~ '^["{[]|^\s|\s$|[[:cntrl:]\ufffd\ufeff]' THEN NULL
     WHEN id ~* '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$' THEN pmesh.hashed_member(lower(id))
     WHEN length(id) = 32 AND id ~* '^[0-9a-f]+$' THEN pmesh.hashed_member(id::uuid::text)
-    WHEN id ~ '^[0-9]{1,31}(\.0)?$'
-      AND lpad(split_part(id, '.', 1), 31, '0') <= lpad('9223372036854775807', 31, '0') COLLATE "C"
-      THEN split_part(id, '.', 1)::int8
+    WHEN CASE WHEN id ~ '^[-+]?[0-9]{1,31}(\.0{1,31})?$'
+      THEN id::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 END
+      THEN pmesh.member(id::numeric::int8)
     ELSE pmesh.hashed_member(id) END $$;
 
 -- The members of a group. A ninth says that they are more than a label names.

@@ -286,6 +286,14 @@ class WithdrawnMembersTest extends OnDatabase {
             "000",
             "7.0",
             "7.5",
+            "+7",
+            "-07",
+            "7.00",
+            "-0",
+            "7.",
+            "+",
+            "-09223372036854775808",
+            "-09223372036854775809",
             "0009223372036854775807",
             "0009223372036854775808",
             "0".repeat(31),
@@ -312,7 +320,7 @@ class WithdrawnMembersTest extends OnDatabase {
     site.create(
         """
         CREATE TABLE t_texts (id text PRIMARY KEY);
-        INSERT INTO t_texts VALUES ('1'), ('001'), ('1.0'), ('010'), ('123E4567E89B12D3A456426614174000');
+        INSERT INTO t_texts VALUES ('1'), ('001'), ('+1.00'), ('010'), ('123E4567e89b12D3A456426614174000');
         CREATE TABLE t_chars (id char(40) PRIMARY KEY);
         INSERT INTO t_chars TABLE t_texts""");
     site.mesh.apply(
@@ -326,13 +334,18 @@ class WithdrawnMembersTest extends OnDatabase {
       assertRows(ids + " WHERE id = '10'::char");
       assertBlocked(() -> site.ask("ads", ids + " WHERE id = '001'"));
     }
+    site.mesh.erase("001");
     try (Connection operator = site.operator()) {
       Erasure erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
-      assertThat(erasure.erase("01", "ops", record -> {})).containsEntry("members", 1L);
-      erasure.erase(uuid, "ops", record -> {});
+      Map<String, Long> one = Map.of("t_texts", 1L, "t_chars", 1L);
+      assertThat(erasure.lookalikes("001")).containsExactly("+1.00", "1");
+      assertThat(erasure.repeat("ops", record -> {})).isEqualTo(one);
+      assertThat(erasure.erase("1", "ops", record -> {})).containsEntry("members", 1L);
+      assertThat(erasure.lookalikes(uuid)).isEmpty();
+      assertThat(erasure.erase(uuid, "ops", record -> {})).isEqualTo(one);
     }
     assertThat(site.admin("SELECT id FROM t_texts UNION ALL SELECT id::text FROM t_chars"))
-        .containsExactly("010", "010");
+        .containsExactly("+1.00", "010", "+1.00", "010");
   }
 
   private void assertRows(String query, String... rows) throws SQLException {

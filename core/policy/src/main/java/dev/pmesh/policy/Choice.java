@@ -7,7 +7,8 @@ import java.util.Locale;
  * One decision of one member.
  *
  * @param member as {@link Members#key} gives it
- * @param purpose a key of the policy's {@code consent}; empty for an erasure
+ * @param purpose a key of the policy's {@code consent}; for an erasure, the id's {@link
+ *     Members#form}
  */
 public record Choice(long member, Action action, String purpose) {
   /** What a member can decide. */
@@ -32,7 +33,7 @@ public record Choice(long member, Action action, String purpose) {
   }
 
   public static Choice erase(String member) {
-    return new Choice(Members.checkedKey(member), Action.ERASE, "");
+    return new Choice(Members.checkedKey(member), Action.ERASE, Members.form(member));
   }
 
   /**
@@ -44,6 +45,9 @@ public record Choice(long member, Action action, String purpose) {
     List<String> asked = policy.rules().consent().names();
     if (asked.isEmpty()) {
       throw new IllegalArgumentException("the policy lists no purpose under 'consent'");
+    }
+    if (action == Action.ERASE && !purpose.matches("([-+]?0{0,30}#(\\.0{1,31})?)?")) {
+      throw new IllegalArgumentException("an erasure names no purpose");
     }
     if (action != Action.ERASE && !asked.contains(purpose)) {
       throw new IllegalArgumentException(

@@ -34,7 +34,7 @@ public final class Choices {
   /** Those who were ever erased. Each purpose needs a grant from them. */
   private static final String ONCE_ERASED = "once erased";
 
-  /** Those of them who have granted nothing since. */
+  /** Those of them who have granted nothing since. The form of their ids follows. */
   private static final String ERASED = "erased";
 
   private final Map<String, MemberSet> sets;
@@ -78,7 +78,13 @@ public final class Choices {
 
   /** Whether the member was erased, and has granted nothing since. */
   public boolean isErased(long member) {
-    return set(ERASED).contains(member);
+    return sets.keySet().stream()
+        .anyMatch(name -> name.startsWith(ERASED) && set(name).contains(member));
+  }
+
+  /** The same, under this {@linkplain Members#form form} of her id. */
+  public boolean isErased(String id) {
+    return set(ERASED + Members.form(id)).contains(Members.key(id));
   }
 
   /** Whether any member was ever erased. */
@@ -90,6 +96,8 @@ public final class Choices {
   public Choices with(List<Choice> choices) {
     Set<String> grants = new TreeSet<>(sets.keySet());
     grants.removeIf(name -> !name.startsWith(GRANTED));
+    Set<String> erasures = new TreeSet<>(sets.keySet());
+    erasures.removeIf(name -> !name.startsWith(ERASED));
     Map<String, Map<Long, Boolean>> changes = new HashMap<>();
     Function<String, Map<Long, Boolean>> in =
         name -> changes.computeIfAbsent(name, first -> new HashMap<>());
@@ -98,14 +106,16 @@ public final class Choices {
       boolean grant = choice.action() == Action.GRANT;
       if (choice.action() == Action.ERASE) {
         in.apply(ONCE_ERASED).put(member, true);
+        erasures.add(ERASED + choice.purpose());
+        in.apply(ERASED + choice.purpose()).put(member, true);
         grants.forEach(name -> in.apply(name).put(member, false));
       } else {
         grants.add(GRANTED + choice.purpose());
         in.apply(GRANTED + choice.purpose()).put(member, grant);
         in.apply(WITHDRAWN + choice.purpose()).put(member, !grant);
       }
-      if (choice.action() != Action.WITHDRAW) {
-        in.apply(ERASED).put(member, !grant);
+      if (grant) {
+        erasures.forEach(name -> in.apply(name).put(member, false));
       }
     }
     Map<String, MemberSet> next = new TreeMap<>(sets);

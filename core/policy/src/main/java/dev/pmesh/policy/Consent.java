@@ -152,8 +152,8 @@ public final class Consent {
     return true;
   }
 
-  /** See {@link Choices#isErased}. */
-  public boolean isErased(long member) {
+  /** See {@link Choices#isErased(String)}. */
+  public boolean isErased(String member) {
     return standing.choices.isErased(member);
   }
 

@@ -2,13 +2,12 @@ package dev.pmesh.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -22,6 +21,8 @@ public final class Members {
   private static final int UUID_LENGTH = 36;
   private static final Pattern UUID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\p{XDigit}{32}");
+  private static final Pattern INTEGER = Pattern.compile("([-+]?\\d{1,31})(\\.0{1,31})?");
+  private static final Pattern DIGITS = Pattern.compile("[1-9]\\d*|0\\b");
 
   private Members() {}
 
@@ -30,32 +31,17 @@ public final class Members {
     return id >= 0 ? id : hash(String.valueOf(id));
   }
 
-  /** The same for all {@link #spellings} of an id. Case matters, except in a UUID. */
+  /** The same for all ways to write a number or a UUID. In any other text, case matters. */
   public static long key(String id) {
+    if (isNumber(id)) {
+      return Long.parseLong(id);
+    }
     String plain = plain(id);
     return isNumber(plain) ? Long.parseLong(plain) : hash(plain);
   }
 
-  /**
-   * The texts that a store may have for an id: a number with zeros before it or {@code .0} after
-   * it, and a UUID in either case, with or without hyphens.
-   */
-  public static Set<String> spellings(String id) {
-    String plain = plain(id);
-    Set<String> all = new TreeSet<>(List.of(id, plain));
-    if (isNumber(plain)) {
-      for (String padded = plain; padded.length() < UUID_DIGITS; padded = "0" + padded) {
-        all.addAll(List.of(padded, padded + ".0"));
-      }
-    } else if (isUuid(plain)) {
-      for (String form : List.of(plain, plain.toUpperCase(Locale.ROOT))) {
-        all.addAll(List.of(form, form.replace("-", "")));
-      }
-    }
-    return all;
-  }
-
-  private static String plain(String id) {
+  /** An integer or a UUID as PostgreSQL prints it. Any other text stays as it is. */
+  public static String plain(String id) {
     if (isUuid(id)) {
       StringBuilder uuid = new StringBuilder(id.toLowerCase(Locale.ROOT));
       for (int hyphen = 8; uuid.length() < UUID_LENGTH; hyphen += 5) {
@@ -63,13 +49,22 @@ public final class Members {
       }
       return uuid.toString();
     }
-    int end = id.length() - (id.endsWith(".0") ? 2 : 0);
-    int start = 0;
-    while (start < end - 1 && id.charAt(start) == '0') {
-      start++;
+    Matcher number = INTEGER.matcher(id);
+    if (!number.matches()) {
+      return id;
     }
-    String digits = id.substring(start, end);
-    return digits.length() < id.length() && end < UUID_DIGITS && isNumber(digits) ? digits : id;
+    BigInteger value = new BigInteger(number.group(1));
+    return value.bitLength() < Long.SIZE ? value.toString() : id;
+  }
+
+  /**
+   * What an id has around its number, such as {@code 00#} for {@code 007}, or else nothing. A text
+   * column may tell two members apart by that, so an erasure keeps to one form.
+   */
+  public static String form(String id) {
+    return isNumber(id) || isUuid(id) || plain(id).equals(id)
+        ? ""
+        : DIGITS.matcher(id).replaceFirst("#");
   }
 
   private static boolean isUuid(String id) {

@@ -71,7 +71,7 @@ class ConsentTest {
     assertThat(policy.consent().screenFor(List.of("ads", "training")).exceptions())
         .containsExactly(1);
     choose(Choice.grant("2", "training"));
-    assertThat(policy.consent().isErased(2)).isFalse();
+    assertThat(policy.consent().isErased("2")).isFalse();
     assertThat(reaches("trainer", of(2))).isTrue();
     assertThat(reaches("ads", of(2))).isFalse();
   }
@@ -160,13 +160,24 @@ class ConsentTest {
   @Test
   void anIdHasOneKeyHoweverItIsGiven() {
     assertThat(Members.key("7")).isEqualTo(Members.key(7)).isNotEqualTo(Members.key("7.5"));
-    assertThat(List.of("07", "0000000007", "7.0")).allMatch(id -> Members.key(id) == 7);
-    assertThat(Members.key("-7")).isEqualTo(Members.key(-7));
+    assertThat(List.of("07", "0000000007", "7.0", "+7", "7.00"))
+        .allMatch(id -> Members.key(id) == 7);
+    assertThat(Members.key("-7")).isEqualTo(Members.key(-7)).isEqualTo(Members.key("-07"));
     assertThat(Members.key("9223372036854775808")).isNegative();
     assertThat(Members.key("123E4567-E89B-12D3-A456-426614174000"))
         .isEqualTo(Members.key("123e4567e89b12d3a456426614174000"))
         .isEqualTo(Members.key("123e4567-e89b-12d3-a456-426614174000"));
     assertThat(List.of("", " 7", "\"7\"", "{id: 7}", "\0\0\7")).noneMatch(Members::isId);
+  }
+
+  @Test
+  void anErasureKeepsToOneFormOfAnIdUntilAGrant() {
+    Choices erased =
+        Choices.NONE.with(List.of(Choice.erase("007"), Choice.erase("8"), Choice.erase("00")));
+    assertThat(List.of("007", "8", "00")).allMatch(erased::isErased);
+    assertThat(List.of("7", "07", "+007", "008", "0", "000")).noneMatch(erased::isErased);
+    assertThat(erased.isErased(7)).isTrue();
+    assertThat(erased.with(List.of(Choice.grant("007", "ads"))).isErased("007")).isFalse();
   }
 
   @Test

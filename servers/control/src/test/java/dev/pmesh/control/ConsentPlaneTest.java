@@ -90,7 +90,7 @@ class ConsentPlaneTest extends FenceFaults {
       var backup = Files.write(dir.resolve("backup"), plane.admin.backup().toByteArray());
       consent.apply(List.of(Choice.grant(MEMBER, "ads"), Choice.grant("8", "ads")));
       assertThat(plane.admin.apply(CONSENTING).getVersion()).isEqualTo(3);
-      consent.apply(List.of(WITHDRAW.get(0), Choice.erase("3000")));
+      consent.apply(List.of(WITHDRAW.get(0), Choice.erase("03000")));
 
       restore(plane, backup);
       assertThatThrownBy(() -> consent.commit(WITHDRAW)).hasMessageContaining("--resume");
@@ -101,7 +101,7 @@ class ConsentPlaneTest extends FenceFaults {
         Policy held = enforcer.gate().lastPolicy();
         assertThat(held.consent().screenFor(List.of("ads")).exceptions())
             .isEqualTo(LongStream.rangeClosed(7, 3_000).filter(id -> id != 8).toArray());
-        assertThat(held.consent().isErased(3000)).isTrue();
+        assertThat(held.consent().isErased("03000")).isTrue();
       }
       var shown =
           await()

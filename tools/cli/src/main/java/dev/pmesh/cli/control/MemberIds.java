@@ -5,13 +5,13 @@ import picocli.CommandLine.Option;
 
 /** A mixin that refuses a formatted number, whose choice would be acknowledged and bind nobody. */
 public final class MemberIds {
-  private static final Pattern PLAIN = Pattern.compile("\\d+(\\.0)?|-[1-9]\\d*");
+  private static final Pattern PLAIN = Pattern.compile("[-+]?\\d+(\\.00?)?");
   private static final Pattern FORMATTED =
       Pattern.compile("[-+'\\h]*+\\d[\\d.,'\\h]*+([eE][-+]\\d+)?");
 
   @Option(
       names = "--text-ids",
-      description = "Take ids such as +7 and 7.00 as texts, which name other members than 7.")
+      description = "Take ids such as 7,000 and 7E+03, which do not name member 7000.")
   private boolean texts;
 
   /** Gives the same id. */

@@ -8,6 +8,8 @@ import dev.pmesh.cli.control.MemberIds;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.admin.ConsentClient;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -45,6 +47,7 @@ public final class EraseCommand implements Subcommand {
   @Override
   public Integer call() {
     String member = whom.member == null ? null : ids.checked(whom.member);
+    Set<String> lookalikes = new TreeSet<>();
     MembersRows.Found erased;
     try (Decisions admin = new Decisions(control)) {
       ConsentClient consent = admin.consent();
@@ -57,11 +60,19 @@ public final class EraseCommand implements Subcommand {
               control,
               admin.registry(),
               member == null ? consent.inForce() : admin.policy(),
-              rows ->
-                  member == null
-                      ? rows.repeat(admin.who(), admin::record)
-                      : rows.erase(member, admin.who(), admin::record));
+              rows -> {
+                if (member == null) {
+                  return rows.repeat(admin.who(), admin::record);
+                }
+                lookalikes.addAll(rows.lookalikes(member));
+                return rows.erase(member, admin.who(), admin::record);
+              });
     }
+    lookalikes.forEach(
+        id ->
+            erased
+                .problems()
+                .add("some have the id " + id + ": erase that too if it is the same member's"));
     erased.problems().forEach(problem -> output.note("pmesh: rows may be left: " + problem));
     output.result(erased, "Rows erased: " + erased.describe());
     return erased.problems().isEmpty() ? OK : FAILED;

@@ -59,16 +59,16 @@ class ConsentCommandsTest extends OnALocalCluster {
     assertThat(pmesh(1, "consent", "import", file("bad.csv", rows + "withdraw,4,ads\nno,5,ads")))
         .contains("bad.csv: row 7: the choice is grant or withdraw, not 'no'");
     assertThat(pmesh(0, "consent", "import", file("good.csv", rows))).contains("#] 3 of 3");
-    for (String four : List.of("4.00", "4E+00", "+4", "4,000", "4\u00a0")) {
+    for (String four : List.of("4.000", "4E+00", "4,000", "4\u00a0")) {
       String sheet = file("sheet.csv", rows + "withdraw,\"" + four + "\",ads");
       assertThat(pmesh(1, "consent", "import", sheet)).contains("row 6", "--text-ids");
     }
-    assertThat(pmesh(1, "consent", "withdraw", "+4", "ads")).contains("--text-ids");
-    assertThat(pmesh(1, "consent", "erase", "+4")).contains("--text-ids");
-    pmesh(0, "consent", "withdraw", "--text-ids", "+4", "ads");
+    assertThat(pmesh(1, "consent", "withdraw", "4,000", "ads")).contains("--text-ids");
+    assertThat(pmesh(1, "consent", "erase", "4,000")).contains("--text-ids");
+    pmesh(0, "consent", "withdraw", "--text-ids", "4,000", "ads");
     String twice = file("twice.csv", "member,purpose,choice,choice\n4,ads,grant,withdraw");
     assertThat(pmesh(1, "consent", "import", twice)).contains("once each");
-    pmesh(0, "consent", "grant", "002", "ads");
+    pmesh(0, "consent", "grant", "+02.00", "ads");
     assertThat(scan("ads")).containsExactly(1, 2, 4);
     await()
         .atMost(Duration.ofMinutes(2))
@@ -83,6 +83,7 @@ class ConsentCommandsTest extends OnALocalCluster {
                         "1 in members",
                         "ads, for ads"));
 
+    assertThat(pmesh(1, "consent", "erase", "02")).contains("some have the id 2", "erased: none");
     assertThat(pmesh(0, "consent", "erase", "2")).contains("Rows erased: 1 in members");
     assertThat(scan("app")).containsExactly(1, 3, 4);
     assertThat(pmesh(0, "consent", "show", "2", "--json"))
