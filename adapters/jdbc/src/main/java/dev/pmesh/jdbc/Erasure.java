@@ -9,6 +9,7 @@ import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Slot;
+import dev.pmesh.jdbc.internal.store.Sweeps;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
@@ -70,7 +71,7 @@ public final class Erasure {
    * Finds those tables.
    *
    * @param operator an operator's connection to the primary, in auto-commit mode
-   * @param policy the one in force
+   * @param policy the one in force, which for {@link #repeat} must have the members' choices
    * @throws SQLException if a table has no such column, or one that cannot hold ids
    */
   public Erasure(Connection operator, Policy policy) throws SQLException {
@@ -128,9 +129,17 @@ public final class Erasure {
 
   /**
    * Erases all whom the policy in force knows as erased, as after a restore. It reads every row.
+   * Guards refuse restored tables until then.
    */
   @CanIgnoreReturnValue
   public Map<String, Long> repeat(String who, Consumer<AuditEvent> audit) throws SQLException {
+    if (!policy.choices().hasErasures()) {
+      return Map.of();
+    }
+    return Sweeps.run(Access.on(operator), tables.keySet(), () -> erase(erasedIds(), who, audit));
+  }
+
+  private Set<String> erasedIds() throws SQLException {
     Set<String> ids = new TreeSet<>();
     for (Map.Entry<Table, Whose> each : tables.entrySet()) {
       Table table = each.getKey();
@@ -148,7 +157,7 @@ public final class Erasure {
                   : "");
       ids.addAll(asOperator(() -> erasedAmong(query)));
     }
-    return erase(ids, who, audit);
+    return ids;
   }
 
   private Set<String> erasedAmong(String query) throws SQLException {

@@ -20,6 +20,7 @@ final class Scripts {
           "tombstones.sql",
           "unguarded.sql",
           "epoch.sql",
+          "sweeps.sql",
           "catalog.sql",
           "own.sql",
           "returns.sql",

@@ -96,7 +96,8 @@ BEGIN
       PERFORM pmesh.remember(names, columns, high_water) FROM pmesh.tables WHERE id = own.id AND NOT open;
     ELSIF current_setting(returned, true) = 'on' THEN
       INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
-      PERFORM pmesh.take_back(target), set_config(returned, '', true);
+      PERFORM pmesh.new_epoch() WHERE NOT EXISTS (SELECT FROM pmesh.unswept() WHERE id = own.id);
+      PERFORM pmesh.take_back(target), pmesh.owe_sweep(target), set_config(returned, '', true);
     END IF;
     RETURN NULL;
   ELSIF own.kind = 'write' AND op = 'INSERT' THEN

@@ -114,6 +114,10 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.distrust(for_good boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM pmesh.owe_sweep(rel) FROM pmesh.tables WHERE for_good AND swept <> (SELECT pmesh.here());
+  IF FOUND THEN
+    PERFORM pmesh.new_epoch();
+  END IF;
   UPDATE pmesh.tables SET
     floor = CASE WHEN for_good THEN pmesh.merge(floor, high_water) ELSE floor END,
     doubt = CASE WHEN for_good THEN '-' ELSE pmesh.merge(doubt, high_water) END

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -540,6 +541,42 @@ class RestoredTablesTest extends OnDatabase {
     try (Connection operator = site.operator()) {
       Enrolment.enrol(
           operator, site.database, site::operator, site.mesh.registry(), site.mesh.policy());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"database", "table", "rows"})
+  void erasedMembersStayOutOfReachUntilTheyAreErasedAgain(String part) throws Exception {
+    String names = "SELECT name FROM members ORDER BY id";
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + SOURCES);
+    dump(part.equals("database") ? "--verbose" : "-tmembers");
+    bringBack(part);
+    assertThat(site.ask("matcher", names).rows()).containsExactly("Ann", "Bo", "Cy");
+    site.mesh.erase(2);
+    site.admin("SELECT pmesh.new_epoch()");
+    Policy inForce = site.mesh.enforcer("matcher").gate().policy();
+    try (Connection operator = site.operator()) {
+      new Erasure(operator, inForce).erase("2", "ops", record -> {});
+    }
+    assertThat(site.ask("matcher", names).rows()).containsExactly("Ann", "Cy");
+
+    bringBack(part);
+    assertFails("55000", () -> site.ask("matcher", names));
+    assertFails("55000", () -> site.ask("app", "SELECT name FROM members WHERE id = 2"));
+    assertThat(site.ask("matcher", OPEN).rows()).hasSize(1);
+    try (Connection operator = site.operator()) {
+      new Erasure(operator, inForce).repeat("ops", record -> {});
+    }
+    assertThat(site.ask("matcher", names).rows()).containsExactly("Ann", "Cy");
+  }
+
+  private void bringBack(String part) throws Exception {
+    if (part.equals("rows")) {
+      site.write("DELETE FROM members");
+      restoreRows("--data-only", "-e");
+    } else {
+      restore("--clean", "--if-exists", "-e");
+      site.create("SELECT");
     }
   }
 

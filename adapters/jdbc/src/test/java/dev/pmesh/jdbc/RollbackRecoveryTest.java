@@ -80,6 +80,31 @@ class RollbackRecoveryTest extends Recovery {
   }
 
   @Test
+  void baseBackupIsRefusedUntilErasuresAreRepeated() throws Exception {
+    start(false);
+    String names = "SELECT name FROM members ORDER BY id";
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + Site.POLICY);
+    assertThat(site.ask("matcher", names).rows()).contains("Bo");
+    a.backup(backup);
+    site.mesh.erase(2);
+    repeatErasures();
+    onA.kill();
+    a.restore(backup);
+    onA = server.start(a);
+    site.reconnect();
+    assertThatThrownBy(() -> site.ask("matcher", names)).hasMessageContaining("erase --again");
+    repeatErasures();
+    assertThat(site.ask("matcher", names).rows()).containsExactly("Ann", "Cy");
+  }
+
+  private void repeatErasures() throws SQLException {
+    try (var operator = site.operator()) {
+      new Erasure(operator, site.mesh.enforcer("matcher").gate().policy())
+          .repeat("ops", record -> {});
+    }
+  }
+
+  @Test
   void rolledBackDiskIsFoundOutByTheToken() throws Exception {
     start(false);
     loseWritesAndTheirToken();

@@ -63,6 +63,16 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
       Map<Table, Whose> whose,
       Set<Table> impersonal) {
 
+    /** Whether none of its tables can have an erased member's rows from a restore. */
+    boolean areSwept() {
+      for (Table table : whose.keySet()) {
+        if (!table.isSwept()) {
+          return false;
+        }
+      }
+      return true;
+    }
+
     /** An input's label, with the members that the policy and the statement give it. */
     Label about(Table table, Attribution attribution, Label stored) {
       if (whose.isEmpty() && impersonal.isEmpty()) {

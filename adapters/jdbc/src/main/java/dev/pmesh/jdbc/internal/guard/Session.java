@@ -9,6 +9,7 @@ import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.ServerClock;
+import dev.pmesh.jdbc.internal.store.Sweeps;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -264,6 +265,7 @@ final class Session {
           entries.forEach(entry -> entry.joinInto(zone, readers));
           transaction.joinSettings(plan);
           if (gate.policy().consent().isUsed()) {
+            requireSwept(plan);
             attribute(Attribution.pinned(gate.policy(), plan, entries));
           }
           runner.unprepared = plan.analysis().readsClock();
@@ -356,9 +358,18 @@ final class Session {
     parameters.joinInto(gate.zone(), readers);
     database().requireCurrent(plans.schema());
     Execution execution = new Execution(this, plans, permittedRowsOnly);
-    return gate.policy().consent().isUsed()
-        ? new Screening(this, plans, plan, parameters).run(execution)
-        : execution.run(plan, parameters);
+    if (!gate.policy().consent().isUsed()) {
+      return execution.run(plan, parameters);
+    }
+    requireSwept(plan);
+    return new Screening(this, plans, plan, parameters).run(execution);
+  }
+
+  private void requireSwept(Plan plan) throws SQLException {
+    Footprint.Sources sources = plan.footprint().sources(gate.policy());
+    if (!sources.areSwept()) {
+      Sweeps.admit(access(), sources.whose().keySet(), gate::policy);
+    }
   }
 
   /** A statement that is forbidden whichever rows it meets need not run. Gives its least label. */

@@ -67,6 +67,7 @@ public final class Trip {
             : service;
     if (values.size() != plan.analysis().parameterCount()
         || plan.analysis().readsClock()
+        || (policy.consent().isUsed() && !plan.footprint().sources(policy).areSwept())
         || !parameters.namedTypes().isEmpty()
         || !plan.footprint().rangesHold(parameters, true)
         || !(plan.isBlind() || readers.allow(policy, plan.footprint().sources(policy).all()))) {

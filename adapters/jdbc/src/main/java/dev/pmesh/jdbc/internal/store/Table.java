@@ -52,6 +52,7 @@ public final class Table {
   private final @Nullable StoredLabel doubt;
   private final AtomicReference<Label> highWater;
   private final AtomicBoolean listed = new AtomicBoolean();
+  private volatile boolean swept;
   private final Slot slot;
   private final List<String> enrolledColumns;
   private final List<String> untraced;
@@ -257,6 +258,15 @@ public final class Table {
     if (!highWater().covers(label)) {
       highWater.accumulateAndGet(label, Label::join);
     }
+  }
+
+  /** Whether {@link Sweeps#admit} has let it pass. A restore ends its schema. */
+  public boolean isSwept() {
+    return swept;
+  }
+
+  void noteSwept() {
+    swept = true;
   }
 
   public Slot slot() {
