@@ -23,4 +23,4 @@ A star over a view was printed as it stood, and showed the hidden column in the 
 
 ## What is left
 
-Aggregates send the whole list each time. Rows that pass through a window, `DISTINCT` or a set operation count as aggregates, so a withdrawal does not stop those of a result that is already running.
+Aggregates send the whole list each time. For groups, windows and set operations in a running result, see [regrouped-export-outlasts-withdrawal](bugs/regrouped-export-outlasts-withdrawal.md).

@@ -6,8 +6,11 @@
 
 **Cause.** Only a vouch repeats erasures, and a restored dump needs none.
 
-**Fix.** `pmesh sql enrol`, which follows each such restore, repeats the erasures if it has an admin's credentials, as on a local cluster. It then reads every row under `subjects`.
+**Fix.** Each table records in which copy of the database it was last free of erased rows. A dump keeps that record and makes another copy. Rows that come back with their labels, and a rollback that a guard finds, void it too.
+If anybody has been erased, guards refuse such a table under `subjects` until an admin repeats the erasures. If nobody has, the first guard renews the record, so that a later first erasure closes nothing.
 
-**What is left.** Only admins may read the choices, so an operator's enrolment only names `pmesh consent erase --again`, and one from Java does nothing. A service that is already running can read her rows until the enrolment has ended.
+**A wrong guess.** Repeating the erasures in `pmesh sql enrol` left out operators, Java, and services that were running.
 
-**Test.** `ConsentCommandsTest`.
+**What is left.** Rows with no label, as from a dump made before enrolment, cannot be told from new ones. Clients of an open table are not bound.
+
+**Test.** `RestoredTablesTest.erasedMembersStayOutOfReachUntilTheyAreErasedAgain`, `RollbackRecoveryTest.baseBackupIsRefusedUntilErasuresAreRepeated` and `ConsentCommandsTest`.

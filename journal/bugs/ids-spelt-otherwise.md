@@ -6,10 +6,13 @@
 
 **Cause.** Each spelling had a key of its own.
 
-**Fix.** Zeros before a number, `.0` after it and a UUID's hyphens do not change its key, in Java or SQL. An erasure looks for all these spellings. To refuse them would shut out every store that pads its ids, and an erasure would still miss those rows.
+**Fix.** A plus sign, zeros before a number or after its point, and a UUID's case and hyphens do not change a key, in Java or SQL. To refuse them would shut out every store that pads its ids.
 
-**The price.** `007` and `7` cannot be two members: a grant or erasure of one is of both. A choice that was stored under such a spelling must be made again.
+**A wrong guess.** The first fix erased all spellings of a key, and so lost the rows of `007` if that was another member than `7`. An erasure now keeps to the form that was given, records it for repeats, and names the other forms that it finds.
+A list of spellings also missed UUIDs in mixed case.
 
-**What is left.** `+7`, `-07` and `7.00` are texts. A UUID in mixed case in a text column is erased only by `erase --again`.
+**The price.** Erasing a number or a UUID reads all of each text column under `subjects`.
+
+**What is left.** `007` and `7` share their choices. If they are two members, the grant of one undoes the other's withdrawal, and keeps her erasure from being repeated. `7,000` and `7E+03` are texts.
 
 **Test.** `WithdrawnMembersTest.aWithdrawalAndAnErasureFindHerHoweverAColumnSpellsHerId` and `ConsentTest.anIdHasOneKeyHoweverItIsGiven`.
