@@ -120,6 +120,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected void onReadWrapperInJdk(Object wrapper) {
+    onReadInJdk(Backing.of(wrapper.getClass()).innermost(wrapper));
+  }
+
+  @Override
   protected void onSerialise(Object value) {
     Actor.pass(Stamps.ofAll(value));
   }

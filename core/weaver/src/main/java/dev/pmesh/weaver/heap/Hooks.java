@@ -156,6 +156,13 @@ public abstract class Hooks extends SlowPaths {
   }
 
   @OutOfLine
+  public static void readWrapperInJdk(@Nullable Object wrapper) {
+    if (on && wrapper != null && !isPlain(wrapper)) {
+      slow.onReadWrapperInJdk(wrapper);
+    }
+  }
+
+  @OutOfLine
   public static void serialise(@Nullable Object value) {
     if (on && value != null) {
       slow.onSerialise(value);

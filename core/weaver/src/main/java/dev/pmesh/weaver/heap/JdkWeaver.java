@@ -60,6 +60,16 @@ final class JdkWeaver {
                   + " util/concurrent/atomic/AtomicReference util/concurrent/atomic/LongAdder"
                   + " util/concurrent/atomic/DoubleAdder");
 
+  /** Their contents are stamped where they are kept, which is mostly an array. */
+  private static final List<String> BUFFERS =
+      Stream.of("Byte", "Char", "Short", "Int", "Long", "Float", "Double")
+          .map(item -> "java/nio/" + item + "Buffer")
+          .toList();
+
+  /** What a container asks of its items. The last two also read their argument. */
+  private static final Set<String> ASKED_OF_ITEMS =
+      Set.of("hashCode", "toString", "equals", "compareTo");
+
   /** The inner classes that a container may have. The views may be kept while it changes. */
   private static final List<String> PARTS =
       Splitter.on(' ')
@@ -77,7 +87,7 @@ final class JdkWeaver {
 
   private static final Pattern READS =
       Pattern.compile(
-          "get(First|Last|OrDefault)?|containsKey|size|(list|spl)?[iI]terator|stream|(keysT|t)o(Byte|Char)?Array|toString"
+          "get(First|Last|OrDefault)?|containsKey|size|(list|spl)?[iI]terator|stream|(keysT|t)o(Byte|Char)?Array"
               + "|(navigableK|k)eySet|values|entrySet|sum|(int|long|double)Value");
 
   /** Iterators remove through the last four. */
@@ -109,8 +119,7 @@ final class JdkWeaver {
 
   /** The internal names of the containers' classes, with some that this JDK does not have. */
   static Stream<String> containers() {
-    return CONTAINERS.stream()
-        .map("java/"::concat)
+    return Stream.concat(CONTAINERS.stream().map("java/"::concat), BUFFERS.stream())
         .flatMap(name -> Stream.concat(Stream.of(name), parts(name)));
   }
 
@@ -129,7 +138,11 @@ final class JdkWeaver {
       if (TOOLS.containsKey(type.name)) {
         TOOLS.get(type.name).accept(method);
       } else if ((method.access & (ACC_STATIC | ACC_ABSTRACT | ACC_NATIVE | ACC_BRIDGE)) == 0) {
-        weaveContainer(type.name, method);
+        if (BUFFERS.contains(type.name)) {
+          weaveBuffer(method);
+        } else {
+          weaveContainer(type.name, method);
+        }
       }
     }
     return Code.write(type);
@@ -170,6 +183,19 @@ final class JdkWeaver {
     }
   }
 
+  private static void weaveBuffer(MethodNode method) {
+    if (ASKED_OF_ITEMS.contains(method.name)) {
+      atReturns(method, () -> Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
+      weaveComparison(method, "readWrapperInJdk");
+    }
+  }
+
+  private static void weaveComparison(MethodNode method, String hook) {
+    if (method.desc.startsWith("(L")) {
+      atReturns(method, () -> Code.of(Code.load(1), Code.hook(hook)));
+    }
+  }
+
   private static void weaveContainer(String type, MethodNode method) {
     if (HAS_ENTRIES.matcher(type).matches() && (method.access & ACC_PUBLIC) != 0) {
       weaveEntries(method);
@@ -191,6 +217,9 @@ final class JdkWeaver {
                   Code.hook("readKeyInJdk")));
     } else if (WALKS.contains(method.name)) {
       method.instructions.insert(readContents(type));
+    } else if (ASKED_OF_ITEMS.contains(method.name)) {
+      atReturns(method, () -> readContents(type));
+      weaveComparison(method, "readInJdk");
     } else if (READS.matcher(method.name).matches()) {
       atReturns(method, () -> readContents(type));
     }

@@ -26,6 +26,8 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract void onReadInJdk(Object container);
 
+  protected abstract void onReadWrapperInJdk(Object wrapper);
+
   protected abstract void onReadKeyInJdk(Object map, @Nullable Object key);
 
   protected abstract void onReadReflected(Field field, @Nullable Object holder);

@@ -17,8 +17,10 @@ import java.io.Serializable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +77,34 @@ class ThroughFrameworksTest extends PlacesFixture {
         List.<Read<byte[][]>>of(JSON::writeValueAsString, Arrays::deepToString, Bytes::concat)) {
       assertCarries(() -> new byte[1][1], write, read);
     }
+  }
+
+  @Test
+  void aBufferInAListThatIsHashedComparedOrPrinted() throws Exception {
+    List<ByteBuffer> blank = List.of(ByteBuffer.allocate(4));
+    Write<List<ByteBuffer>> write = (all, faith) -> all.get(0).putInt(0, faith.length());
+    for (Read<List<ByteBuffer>> read :
+        List.<Read<List<ByteBuffer>>>of(
+            all -> all.hashCode(), all -> all.equals(blank), all -> blank.equals(all))) {
+      assertCarries(() -> List.of(ByteBuffer.allocate(4)), write, read);
+      assertCarries(() -> List.of(ByteBuffer.allocateDirect(4).slice()), write, read);
+    }
+    assertCarries(
+        () -> List.of(ByteBuffer.allocate(64).asCharBuffer()),
+        (all, faith) -> all.get(0).put(0, faith.toCharArray()),
+        all -> all.toString());
+  }
+
+  @Test
+  void aContainerInAListThatIsHashedOrCompared() throws Exception {
+    assertCarries(
+        () -> List.of(new ArrayList<String>()),
+        (all, faith) -> all.get(0).add(faith),
+        all -> all.hashCode());
+    assertCarries(
+        () -> List.of(new BitSet()),
+        (all, faith) -> all.get(0).set(faith.length()),
+        all -> List.of(new BitSet()).equals(all));
   }
 
   @Test
