@@ -8,4 +8,4 @@ Found by an independent tester (a model).
 
 **Fix.** A `CONNECT` to port 80 carries HTTP. The targets pass, and so do headers up to 64 KB. The JDK's client can send only ASCII in a header, so the sidecar answers 400 to any other. `PythonHttpTest` has the cases.
 
-**Left.** A program that answers before it has read a large request stalls that exchange, or its answer is replaced by a 500. Tomcat refuses paths under `/WEB-INF`.
+**Mended later.** [An answer before a large request is read](sidecar-early-answer.md), and paths under `/WEB-INF` and `/META-INF`, which Tomcat kept to itself.

@@ -56,8 +56,21 @@ class PythonHttpTest extends Scenario {
               if self.path == '/deaf':
                   print('deaf')
                   threading.Event().wait()
+              if self.path == '/early':
+                  self.wfile.write(b'HTTP/1.1 200 OK\\r\\nContent-Length: 6\\r\\n\\r\\nenough')
+                  self.close_connection = True
+                  return
+              if self.path == '/early-and-deaf':
+                  self.wfile.write(b'HTTP/1.1 413 Too Large\\r\\nContent-Length: 6\\r\\n\\r\\nenough')
+                  threading.Event().wait()
+              if self.path.startswith('/first?'):
+                  size = int(self.path.partition('?')[2])
+                  self.wfile.write(b'HTTP/1.1 200 OK\\r\\nContent-Length: %d\\r\\n\\r\\n' % (size + 8) + b' ' * size)
               length = self.headers['Content-Length']
               body = self.rfile.read(int(length)) if length else b''.join(self.chunks())
+              if self.path.startswith('/first?'):
+                  self.wfile.write(b'%8d' % len(body))
+                  return
               if self.path == '/half':
                   self.wfile.write(b'HTTP/1.1 200 OK\\r\\nTransfer-Encoding: chunked\\r\\n\\r\\n4\\r\\nhalf\\r\\n')
                   self.close_connection = True
@@ -214,6 +227,27 @@ class PythonHttpTest extends Scenario {
         .isInstanceOf(IOException.class);
     assertThat(request("open", () -> model.post("/matcher?half", "x")))
         .isIn("cut short [religion]", "502 False [religion]");
+  }
+
+  @Test
+  void anAnswerMayComeBeforeALargeRequestIsRead() throws Exception {
+    Instance model = start("model");
+    String large = "0123456789".repeat(2_000_000);
+    assertThat(request("faith", () -> model.post("/early", large))).isEqualTo("enough [religion]");
+    assertThat(request("open", () -> model.post("/early-and-deaf", large)))
+        .startsWith("status 413");
+    assertThat(request("open", () -> model.post("/first?40000000", large)))
+        .startsWith("status 502");
+    assertThat(request("open", () -> model.post("/first?12000000", large).strip()))
+        .isEqualTo("20000000 [religion]");
+  }
+
+  @Test
+  void noPathIsKeptForTheServletContainer() throws Exception {
+    assertThat(
+            askTheModel(
+                "for p in 'WEB-INF/a', 'meta-inf': print(get('http://model/' + p, Note='n'))"))
+        .containsExactly("/WEB-INF/a n", "/meta-inf n");
   }
 
   /** Runs a script that has a connection to the proxy, and the model behind a second sidecar. */

@@ -3,6 +3,7 @@ package dev.pmesh.sidecar.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.sidecar.program.Line;
@@ -12,22 +13,20 @@ import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.ConnectException;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.hc.core5.http.ClassicHttpRequest;
-import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
-import org.apache.hc.core5.http.HttpStatus;
-import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
-import org.apache.hc.core5.http.message.MessageSupport;
-import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.apache.hc.core5.io.CloseMode;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +43,9 @@ final class Forwarder extends HttpServlet {
   private final transient Owner owner;
   private final int port;
   private final transient Deque<Connection> idle = new ConcurrentLinkedDeque<>();
+  private final transient ExecutorService readers =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-answer-%d").build());
 
   private static final class Connection extends DefaultBHttpClientConnection {
     final HttpLine line;
@@ -76,8 +78,9 @@ final class Forwarder extends HttpServlet {
     boolean reusable = false;
     try (Program.Request work = program.newRequest()) {
       connection.line.beginExchange(work.peer(), Zone.current());
-      send(request, work.token(), connection);
-      reusable = answer(request.getMethod(), connection, response);
+      Answer answer = ask(request, work.token(), connection);
+      passOn(answer, request.getMethod(), connection.line, response);
+      reusable = answer.keepsAlive() && !connection.line.wasDeclined();
     } catch (HttpException | IOException failure) {
       if (response.isCommitted() || FlowException.behind(failure) != null) {
         throw new IOException("the response was cut short", FlowException.behind(failure));
@@ -103,6 +106,28 @@ final class Forwarder extends HttpServlet {
       kept.close(CloseMode.GRACEFUL);
     }
     return new Connection(Line.to(port, owner));
+  }
+
+  private Answer ask(HttpServletRequest request, @Nullable String token, Connection connection)
+      throws HttpException, IOException {
+    String method = request.getMethod();
+    if (request.getContentLengthLong() <= HttpLine.PIECE_BYTES
+        && request.getHeader(HttpHeaders.TRANSFER_ENCODING) == null) {
+      // The socket takes this much whether or not the program reads.
+      send(request, token, connection);
+      return Answer.read(connection, method);
+    }
+    EarlyAnswer early = new EarlyAnswer(connection, connection.line.getSocket(), method, readers);
+    try {
+      send(request, token, connection);
+    } catch (IOException failure) {
+      if (!connection.line.wasDeclined()) {
+        throw failure;
+      }
+      // The caller may not listen before it has sent all.
+      request.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+    return early.afterTheRequest();
   }
 
   private static void send(HttpServletRequest request, @Nullable String token, Connection to)
@@ -132,33 +157,26 @@ final class Forwarder extends HttpServlet {
     to.flush();
   }
 
-  /** Says whether the connection may take another request. */
-  private static boolean answer(String method, Connection from, HttpServletResponse response)
-      throws HttpException, IOException {
-    ClassicHttpResponse answer;
-    do {
-      answer = from.receiveResponseHeader();
-    } while (answer.getCode() < HttpStatus.SC_OK);
-    from.line.receive(method);
-    response.setStatus(answer.getCode());
-    for (Header header : answer.getHeaders()) {
+  private static void passOn(
+      Answer answer, String method, HttpLine from, HttpServletResponse response)
+      throws IOException {
+    from.receive(method);
+    response.setStatus(answer.head().getCode());
+    for (Header header : answer.head().getHeaders()) {
       if (HttpLine.isPassedOn(header.getName())
           || Ascii.equalsIgnoreCase(header.getName(), HttpHeaders.CONTENT_LENGTH)) {
         response.addHeader(header.getName(), header.getValue());
       }
     }
-    if (MessageSupport.canResponseHaveBody(method, answer)) {
-      from.receiveResponseEntity(answer);
-      HttpEntity body = answer.getEntity();
-      HttpLine.copy(
-          from.line.body(body, method), body.getContentLength(), response.getOutputStream());
+    HttpEntity body = answer.head().getEntity();
+    if (body != null) {
+      HttpLine.copy(from.body(body, method), body.getContentLength(), response.getOutputStream());
     }
-    return DefaultConnectionReuseStrategy.INSTANCE.keepAlive(
-        null, answer, HttpCoreContext.create());
   }
 
   @Override
   public void destroy() {
+    readers.shutdown();
     idle.forEach(kept -> kept.close(CloseMode.GRACEFUL));
   }
 }

@@ -7,6 +7,7 @@ import dev.pmesh.http.MeshFilter;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.sidecar.program.Program;
+import jakarta.servlet.ServletException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,9 +18,13 @@ import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
+import org.apache.catalina.Context;
 import org.apache.catalina.LifecycleException;
 import org.apache.catalina.connector.Connector;
+import org.apache.catalina.connector.Request;
+import org.apache.catalina.connector.Response;
 import org.apache.catalina.startup.Tomcat;
+import org.apache.catalina.valves.ValveBase;
 import org.apache.tomcat.util.net.SSLHostConfig;
 import org.apache.tomcat.util.net.SSLHostConfigCertificate;
 import org.apache.tomcat.util.net.SSLUtil;
@@ -44,19 +49,28 @@ public final class HttpFront implements Closeable {
     SILENCED.forEach(logger -> logger.setLevel(Level.OFF));
     listen(address, enforcer.credentials());
     Forwarder forwarder = new Forwarder(program, owner, port);
-    tomcat
-        .addContext("", null)
-        .addServletContainerInitializer(
-            (classes, context) -> {
-              new MeshFilter(enforcer).register(context);
-              context.addServlet("program", forwarder).addMapping("/*");
-            },
-            null);
+    Context root = tomcat.addContext("", null);
+    root.getPipeline().addValve(new AllPaths());
+    root.addServletContainerInitializer(
+        (classes, context) -> {
+          new MeshFilter(enforcer).register(context);
+          context.addServlet("program", forwarder).addMapping("/*");
+        },
+        null);
     try {
       tomcat.start();
     } catch (LifecycleException e) {
       deleteBase();
       throw new IOException("cannot listen on " + address, e);
+    }
+  }
+
+  /** Tomcat keeps /WEB-INF and /META-INF to itself, by a path that the forwarder does not use. */
+  private static final class AllPaths extends ValveBase {
+    @Override
+    public void invoke(Request request, Response response) throws IOException, ServletException {
+      request.getRequestPathMB().setString("/");
+      getNext().invoke(request, response);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.sidecar.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.sidecar.program.Line;
@@ -27,7 +28,7 @@ final class HttpLine extends SocketHolder {
   static final Http1Config LIMITS =
       Http1Config.custom().setMaxLineLength(64 << 10).setMaxHeaderCount(200).build();
 
-  private static final int PIECE_BYTES = 32 << 10;
+  static final int PIECE_BYTES = 32 << 10;
 
   /** Those of one hop, and those that each side sets for itself. */
   private static final Pattern NOT_PASSED_ON =
@@ -39,6 +40,8 @@ final class HttpLine extends SocketHolder {
   private @Nullable Peer program;
   private @Nullable Zone zone;
   private boolean written;
+  private boolean cut;
+  private boolean declined;
 
   HttpLine(Line line) {
     super(line.socket());
@@ -52,6 +55,7 @@ final class HttpLine extends SocketHolder {
   void beginExchange(Peer with, Zone in) {
     program = with;
     zone = in;
+    cut = false;
   }
 
   void endExchange() {
@@ -61,6 +65,11 @@ final class HttpLine extends SocketHolder {
   /** Whether the program has had any bytes of this exchange. */
   boolean hasWritten() {
     return written;
+  }
+
+  /** Whether a write has failed that the policy allowed. */
+  boolean wasDeclined() {
+    return declined;
   }
 
   /** Raises the zone by all that the program has got by now. */
@@ -119,7 +128,7 @@ final class HttpLine extends SocketHolder {
                 copy(body, length, out);
               } catch (IOException | RuntimeException e) {
                 // Or the library would write the last chunk, and half a body would look whole.
-                program = null;
+                cut = true;
                 throw e;
               }
             }));
@@ -135,14 +144,18 @@ final class HttpLine extends SocketHolder {
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
-        Peer to = program;
-        if (to == null) {
+        if (cut || program == null) {
           throw new IOException("the message was cut short");
         }
         // Nothing may follow a piece that has failed.
-        program = null;
-        line.handOver(to, requireNonNull(zone), ByteBuffer.wrap(bytes, offset, length));
-        program = to;
+        cut = true;
+        try {
+          line.handOver(program, requireNonNull(zone), ByteBuffer.wrap(bytes, offset, length));
+        } catch (IOException e) {
+          declined = FlowException.behind(e) == null;
+          throw e;
+        }
+        cut = false;
         written = true;
       }
     };
