@@ -5,4 +5,4 @@
 - `TwoWorldsByKeyTest` wanted over 3% of 4,952 statements to be writes at once, which is 149. Three runs had 145, 149 and 146, with all other counts equal, so the floor had no margin.
   Why a few writes take one more statement in some runs was not traced. The test now plays two more seeds and wants over 149 such writes. It has about 234.
 - `DemoTest` saw no delivery to `training_set`. That sink is open only in the demo's first 8 s, so a slow start is the likely cause. It is not proved, and not mended.
-- `AddedBrokerTest` waited 180 s in vain for four brokers after it had restarted the second. The brokers' logs were not kept. This is open, as added-broker-restart-stalls.
+- `AddedBrokerTest` waited 180 s in vain for four brokers after it had restarted the second. The brokers' logs were not kept. A stall of that kind is [mended since](added-broker-restart-stalls.md).

@@ -91,6 +91,7 @@ public final class BrokerMain {
     MarkerHook.install();
     Withdrawal.install();
     OwnSession.install();
+    UnlistedLeader.install();
     Health health = new Health(cluster.others(index).size(), Time.SYSTEM::hiResClockMs);
     StatusPort status =
         new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs), health);

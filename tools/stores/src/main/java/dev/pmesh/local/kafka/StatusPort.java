@@ -255,7 +255,10 @@ final class StatusPort {
       } else if (question == ASK_HEALTH) {
         socket.setTcpNoDelay(true);
         while (true) {
-          out.writeBoolean(health.askedBy(in.readInt()) && stage == Stage.SERVING);
+          int peer = in.readInt();
+          // One that is not in this node's list is never called, and must not stand aside for that.
+          boolean listed = peer < cluster.brokers().size();
+          out.writeBoolean(health.askedBy(peer) && listed && stage == Stage.SERVING);
           out.flush();
         }
       }
