@@ -16,6 +16,12 @@ beside the credentials, and the root deletes it before it serves. It is void onc
 | Go by the authority's age alone | Wrong for every rebuild in that hour. |
 | No reserve longer than the plane's age | Sound, but a first start would wait as long as its authority has existed, and a young cluster would ride out no outage. |
 
-**What is left.** In an authority's first hour, unspent proofs for all roots can be had from copies of their folders, or from a copy of the authority that was made before it issued them.
+**Second fix.** In an authority's first hour, unspent proofs could be had from copies of the roots' folders, or from a copy of the authority, which `pmesh up --authority` itself makes.
+The proof and the authority's list of names now say in which inode, at what change time and in which boot they were written, and count nowhere else.
+The inode alone is not enough, as `cp -a` over a folder keeps it. [K58](K58.md) could not use the change time, because `chown` moves it. Here that costs one wait.
 
-**Test.** `LostReservesTest.aNewControlPlaneWaitsOutTheReserveOfAnEnforcerThatNeverHearsOfIt`.
+**Cost.** A cluster on several machines runs on copies, so it starts as one with an older authority does: its first policy waits 93 s, and cannot have `opt_out` consent. `pmesh bench` and the promise check start and end all their enforcers, and vouch for their copies.
+
+**What is left.** In that hour, a file system that is rolled back to a snapshot, with no reboot, may bring back the very files.
+
+**Test.** `LostReservesTest.aNewControlPlaneWaitsOutTheReserveOfAnEnforcerThatNeverHearsOfIt`. `FirstUseTest` has the copies.

@@ -41,7 +41,7 @@ public final class Cluster implements AutoCloseable {
 
   /**
    * Prepares the folder, and starts nothing yet. A cluster of one machine makes its own authority.
-   * For several, first copy one into each folder with {@link ClusterFolder#adoptAuthority}.
+   * For several, first copy one into each folder with {@link ClusterFolder#copyAuthority}.
    *
    * @param host this machine's place in the topology's hosts
    */

@@ -78,8 +78,17 @@ public record ClusterFolder(Path dir) {
   }
 
   /** Takes a copy of the authority that all machines of a cluster share. */
-  public void adoptAuthority(Path source) {
+  public void copyAuthority(Path source) {
     Authority.copy(source, authorityDir());
+  }
+
+  /**
+   * The same for a run that starts and ends all its enforcers itself, so that its first policy need
+   * not wait for earlier ones.
+   */
+  public void adoptAuthority(Path source) {
+    copyAuthority(source);
+    authority().vouchUnused();
   }
 
   /** The credentials of the cluster's own admin, auditor or operator. */

@@ -3,6 +3,7 @@ package dev.pmesh.pki;
 import com.google.common.base.Preconditions;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
+import dev.pmesh.protocol.internal.link.Original;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.FirstUse;
@@ -34,6 +35,8 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -68,6 +71,7 @@ public final class Authority {
 
   private static final String CERT_FILE = "ca.pem";
   private static final String KEY_FILE = "ca-key.pem";
+  private static final String NODES_FOLDER = ".control-nodes";
   private static final int SIGNS_LISTS = 6;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -88,7 +92,10 @@ public final class Authority {
     return Files.exists(dir.resolve(CERT_FILE));
   }
 
-  /** Copies an authority into a folder that has none, or has the same one. */
+  /**
+   * Copies an authority into a folder that has none, or has the same one. The copy gives no proof
+   * of {@link FirstUse}.
+   */
   public static void copy(Path from, Path to) {
     if (!existsIn(from)) {
       throw new IllegalArgumentException("no authority in " + from);
@@ -115,6 +122,7 @@ public final class Authority {
             dir,
             () -> {
               if (!existsIn(dir)) {
+                beginListOfNodes(dir);
                 create(certFile, keyFile);
               }
             });
@@ -131,6 +139,18 @@ public final class Authority {
       throw new UncheckedIOException("cannot open the authority in " + dir + ": " + e, e);
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("the authority in " + dir + " is damaged: " + e, e);
+    }
+  }
+
+  /**
+   * Lets a copy give proofs of {@link FirstUse}. The caller must know that no enforcer of this
+   * authority runs anywhere.
+   */
+  public void vouchUnused() {
+    try {
+      beginListOfNodes(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write to " + folder + ": " + e, e);
     }
   }
 
@@ -280,9 +300,34 @@ public final class Authority {
             .getKeyIdentifierOctets());
   }
 
-  private boolean isFirstFor(Identity node) throws IOException {
+  private boolean isFirstFor(Identity node) throws IOException, GeneralSecurityException {
     String name = URLEncoder.encode(node.name(), StandardCharsets.UTF_8);
-    return Files.isWritable(folder) && folder.resolve(".issued-" + name).toFile().createNewFile();
+    Original list = listOfNodes(folder);
+    AtomicBoolean first = new AtomicBoolean();
+    if (Files.isWritable(list.file())) {
+      PemFiles.alone(
+          folder.resolve(NODES_FOLDER),
+          () -> {
+            Optional<String> names = list.read();
+            if (names.isPresent() && names.get().lines().noneMatch(name::equals)) {
+              list.write(names.get() + name + "\n");
+              first.set(true);
+            }
+          });
+    }
+    return first.get();
+  }
+
+  /** The control nodes that have had credentials. */
+  private static Original listOfNodes(Path dir) {
+    return new Original(dir.resolve(NODES_FOLDER).resolve("issued"));
+  }
+
+  private static void beginListOfNodes(Path dir) throws IOException {
+    if (!Files.exists(dir.resolve(NODES_FOLDER))) {
+      Files.createDirectories(dir.resolve(NODES_FOLDER));
+      listOfNodes(dir).write("");
+    }
   }
 
   private boolean isTrustedBy(Path authorities) throws IOException {

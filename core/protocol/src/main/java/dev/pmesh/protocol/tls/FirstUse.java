@@ -1,9 +1,9 @@
 package dev.pmesh.protocol.tls;
 
+import dev.pmesh.protocol.internal.link.Original;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,17 +13,17 @@ import java.time.format.DateTimeParseException;
  * A proof that no root of this name has served under its authority. Empty disks cannot tell a first
  * start from a second, after which enforcers of the first may still be at work. So the authority
  * puts this file beside the first credentials of each name, and the root deletes it before it
- * serves.
+ * serves. A copy of it proves nothing.
  */
 public record FirstUse(Path credentials) {
-  /** Copies of folders escape that count, so it is believed only while the authority is new. */
+  /** A file system that goes back revives it, so it is believed only while the authority is new. */
   private static final Duration LIFE = Duration.ofHours(1);
 
   /** Gives the proof. */
   public void certify(Instant authorityMade) throws IOException {
     Instant end = authorityMade.plus(LIFE);
     if (Instant.now().isBefore(end)) {
-      Files.writeString(file(), end + "\n");
+      new Original(file()).write(end.toString());
     }
   }
 
@@ -31,8 +31,12 @@ public record FirstUse(Path credentials) {
   public boolean isProved() throws IOException {
     try {
       return Files.isWritable(credentials)
-          && Instant.now().isBefore(Instant.parse(Files.readString(file()).strip()));
-    } catch (NoSuchFileException | DateTimeParseException none) {
+          && new Original(file())
+              .read()
+              .map(Instant::parse)
+              .filter(Instant.now()::isBefore)
+              .isPresent();
+    } catch (DateTimeParseException torn) {
       return false;
     }
   }

@@ -77,7 +77,7 @@ public final class UpCommand implements Subcommand {
     boolean fresh = !folder.hasTopology();
     Topology topology = topology(folder);
     if (authority != null) {
-      folder.adoptAuthority(authority);
+      folder.copyAuthority(authority);
     }
     try (Cluster nodes = new Cluster(topology, host, folder)) {
       // A session of their own keeps the nodes from ending with this terminal.
