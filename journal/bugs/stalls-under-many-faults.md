@@ -38,3 +38,5 @@ That is [mended](recovery-waits-for-neighbours.md).
 
 `--faults stores --seed 4401` had stalled for 32 s at a load of 250. With that mended, and with less work in a broker's start, `--seconds 232 --rate 200` ran all three episodes with no violation, at a load of 150 to 477.
 It had 270,115 transfers, 25 faults and 190 tightenings, and its worst stall was 18.4 s unexcused. That is one run, and does not show which change helped. The seeds above were not run again.
+
+`ShortRunTest` also failed once in this way, at a load of over 100 on 32 cores. Four flows from the database to `match` stood still for 20.2 s that no fault excused. It found no other violation.
