@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * answers are slow. The crowded kinds share as many places as they finish calls in a part of a
  * deadline, so that is how long a call takes.
  *
+ * <p>An answer is slow only if it also takes longer than its kind needs with no crowd, as refusals
+ * cannot make it quicker than that.
+ *
  * <p>Slow answers with no surge of calls mostly mean that a store has hiccups, which refusals do
  * not cure. So it is then slow to act.
  */
@@ -63,9 +66,24 @@ final class Room {
     private long lastQuick;
     private long lastTrouble;
     private boolean crowded;
+
+    /** How long an answer takes with no crowd, or 0 before the first such. */
+    private double unhurried;
+
+    private void learn(long took, boolean amongFew) {
+      if (amongFew || took < unhurried) {
+        unhurried += (took - unhurried) / (unhurried == 0 ? 1 : 8);
+      }
+    }
+
+    /** Its rate of answers must not be forgotten before the next ones can have come. */
+    private double memory() {
+      return Math.max(MEMORY, 2 * unhurried);
+    }
   }
 
-  record Place(Kind kind, long allowed, long since) {}
+  /** A call is among few if it would have got in under the tightest limit. */
+  record Place(Kind kind, long allowed, long since, boolean amongFew) {}
 
   Room(int mostOpen, long now) {
     this.mostOpen = mostOpen;
@@ -103,8 +121,9 @@ final class Room {
       }
       return null;
     }
+    boolean amongFew = !isFull(one -> one.crowded || one == kind, 0, LEAST_PLACES);
     kind.open++;
-    return new Place(kind, Math.max(0, allowed), now);
+    return new Place(kind, Math.max(0, allowed), now, amongFew);
   }
 
   private boolean isSurging() {
@@ -128,10 +147,14 @@ final class Room {
     Kind kind = place.kind;
     kind.open--;
     long took = now - place.since;
-    double aim = place.allowed * mood.aim;
     if (answered) {
-      strain += kind.crowded ? ((took > aim / 2 ? 1 : 0) - strain) / 16 : 0;
-      kind.places += aim / MEMORY;
+      kind.learn(took, place.amongFew);
+      double needed = Math.min(1.25 * kind.unhurried, (2 * kind.unhurried + place.allowed) / 3);
+      double aim = Math.max(place.allowed * mood.aim, needed);
+      boolean strained = took > Math.max(aim, kind.unhurried + needed) / 2;
+      strain += kind.crowded ? ((strained ? 1 : 0) - strain) / 16 : 0;
+      // A kind with little time to spare would else win its places back too slowly.
+      kind.places += (strained ? aim : Math.max(aim, 2 * kind.unhurried)) / kind.memory();
       kind.lastQuick = took < aim ? now : kind.lastQuick;
     }
     if (!kind.crowded && took > place.allowed / 2 && now - kind.lastQuick > mood.grace) {
@@ -151,7 +174,7 @@ final class Room {
       boolean crowded = false;
       for (Kind kind : kinds) {
         // In a pause of its own process it has learnt nothing.
-        kind.places *= Math.max(0.8, kept);
+        kind.places *= Math.pow(Math.max(0.8, kept), MEMORY / kind.memory());
         kind.crowded &= now - kind.lastTrouble < CALM;
         crowded |= kind.crowded;
       }

@@ -97,6 +97,27 @@ class OverloadTest {
     assertThat(offer(0.5, 10).refused).containsOnly(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {460, 600, 850})
+  void aMethodThatIsAlwaysSlowIsRefusedOnlyInAnOverload(int millis) {
+    storeMillis = millis;
+    assertThat(offer(0.5, 30).refused).containsOnly(0);
+
+    Tally surge = offer(3, 20);
+    assertThat(surge.completed[0] + surge.completed[1]).isGreaterThan(20 * CAPACITY / 2);
+    offer(0.5, 5);
+    assertThat(offer(0.5, 10).refused).containsOnly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 850})
+  void aMethodThatTurnsSlowForGoodIsNotRefused(int millis) {
+    offer(0.5, 10);
+    storeMillis = millis;
+    offer(0.5, 60);
+    assertThat(offer(0.5, 10).refused).containsOnly(0);
+  }
+
   @Test
   void anOverloadThatCreepsUpIsShedToo() {
     offer(0.9, 20);
