@@ -69,3 +69,33 @@ The five fleets took 301 core-hours. Next: mend or remove the rule on links, and
 ## The fourth question
 
 With the rule on links mended and copies of equal size, do three tenths hold 120,000, or else 90,000, and are the promises kept? What do the three faults then cost?
+
+## The fourth run
+
+Just after d5d09f96, on 689 cores: all 30 copies have 8, and control nodes 6. A level 120,000 for 150 s. All 88 machines reported, and no promise was broken.
+The rate did not hold: 90.5% completed in the first 30 s and 92.0% in the next 60. The consumers ended 19 million events behind.
+
+- **Equal copies were not the answer.** I had taken the small standbys for the cause of the third run's loss. With large ones, it fell only from 11% to 8%.
+- **Two primaries were replaced again,** 8 s apart in the warm-up, with no fault injected. I kept only the end of each log, which clients' errors had filled, so I cannot say whether they stood aside or lost their terms.
+  The mended rule on links is therefore neither shown right nor wrong at this rate.
+- **One broker slowed its whole queue.** Its host withheld over half of its machine throughout. That queue held a write for 50 ms, and two brokers of the others for 15 and 19. An emit's median doubled to 46 ms.
+- **Reads of `beliefs` and `profile_cards` were nearly all of SQL's timeouts.** Primaries were 20 to 35% idle.
+- **The killed primary's shard had only two whole copies.** Its first primary was still rewinding after 157 s. The shard rightly chose nobody until the killed one was back, 14.5 s later. The other replaced primary took 202 s to catch up.
+- Judging took up to 67 s, so a linger of a minute was too short. A long one was paid for in full. Machines now leave as soon as the first has everybody's findings.
+
+## The fifth run
+
+If 120,000 fails, what holds? At 6e2309ca on new machines of the same sizes: a minute each of 60,000, 75,000 and 90,000, then the three faults at 90,000, and again at 60,000. [Scale](../docs/scale.md#three-tenths) has the tables.
+**75,000 held,** with a p99 of 196 ms. At 90,000, 99.8% completed, with a p99 of 604. No promise was broken, no backlog was left, and no primary was replaced unasked.
+
+- **These hosts withheld 9 to 11% of all cores,** where the fourth run's withheld 4%. One machine of services lost half throughout, and 75,000 held in spite of it.
+- **A slow primary is the likely limit.** At 90,000 one lost 33% to its host, and the p99 of reads rose from 40 to 396 ms, while that of emits barely moved. The shares do not tell shards apart, so this is not proved.
+- **The roots' leader and a broker cost next to nothing:** 402 and 1,676 requests at 90,000, and 1,868 and 2,965 at 60,000. These are upper bounds. The third is mostly the tail of the primary's loss before it, and the broker's came after its return.
+- **A primary cost 0.4 s of traffic at 60,000, and 4.5 s at 90,000.** They were of different shards. The elections took 0.5 and 0.8 s, so the cost lies after them.
+  The second new primary had up to 670 more connections than as a standby, where the old one had had 160. Its machine was 6 to 19% idle, and its host withheld a quarter and later 40%.
+  I suspect that clients whose statements are late reconnect, and so keep it busy. That was not tested. Half a percent or more still failed after the rate had dropped to 60,000, until 55 s after the kill.
+- **That old primary did not come back** before the run ended: [rewind-outlasts-log](bugs/rewind-outlasts-log.md). The one killed at 60,000 caught up 31 s after its restart, half of that with no load.
+- The largest share was 389 KB, for 372 s and five windows.
+
+The two fleets took 144 and 194 core-hours. What was left could not pay for a third, and the whole fleet would need over three times as much for one run.
+Next, on one machine: a failover onto a standby that is nearly full, a rewind under heavy writes, and a broker that runs at half speed.

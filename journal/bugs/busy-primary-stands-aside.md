@@ -18,5 +18,6 @@
 **Cost.** A slow link is noticed a second later, and a lossy one over three.
 
 **Left.** A primary that neither standby hears for 0.4 s loses its term, whatever the reason: nothing tells that from a frozen machine. Why a third primary of that run lost its term is not known.
+With this fix, [no primary was replaced](../three-tenths.md#the-fifth-run) at up to 90,000 requests a second. At 120,000 two were, and their logs were not kept.
 
 **Tests.** `HealthTest.linksThatAreQuickOnceASecondAreOnlyBusy` and `steadyLossIsAnAilmentAndBurstsOfItAreNot`. The test of a slow link had been eased from 5 rounds to 12. It now names the very round of the verdict, and fails one sooner or later.
