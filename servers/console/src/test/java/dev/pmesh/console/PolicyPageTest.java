@@ -43,17 +43,19 @@ class PolicyPageTest extends InBrowser {
 
   @Test
   void aVersionThatCommitsBetweenTwoReadsIsInBothTextAndHistoryOrInNeither() {
-    close("before status", "after policy/history");
+    // A hidden page does not poll, so no second opening reads the policy after the commit.
+    browser.executeScript(
+        "Object.defineProperty(document, 'hidden', { value: true, configurable: true })");
+    close("after policy", "after policy/history");
     one("a[href='#policy']").click();
-    awaitReached("before status");
-    awaitReached("after policy/history");
+    awaitTrue("return gates.reached.some((gate) => gate.startsWith(arguments[0]))", "after policy");
     mesh.admin.apply(TIGHTER);
-    close("before status");
+    close();
 
     eventually(() -> assertThat(candidate()).isNotEmpty());
     assertThat(candidate()).isEqualTo(POLICY);
-    assertThat(text("#history")).doesNotContain("version 2");
-    close();
+    assertThat(text("#history")).contains("version 1").doesNotContain("version 2");
+    browser.executeScript("delete document.hidden");
     eventually(() -> assertThat(candidate()).isEqualTo(TIGHTER));
     assertThat(text("#history")).contains("version 2");
   }
