@@ -15,6 +15,7 @@ import dev.pmesh.tidewell.plan.Loops;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.traffic.Arrivals.Arrival;
+import dev.pmesh.tidewell.traffic.Cause;
 import dev.pmesh.tidewell.wire.Lines;
 import dev.pmesh.tidewell.wire.Message;
 import dev.pmesh.tidewell.wire.Outcome;
@@ -25,11 +26,14 @@ import dev.pmesh.tidewell.workload.Workload;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,9 @@ final class Generator {
   private static final double RATE_A_LOOP = 4000;
 
   private static final int MOST_LOOPS = 16;
+
+  private static final int TRIAL_REQUESTS = 64;
+  private static final long TRIAL_MICROS = RunClock.micros(60);
 
   private final Workload workload;
   private final Plan plan;
@@ -105,6 +112,35 @@ final class Generator {
     }
   }
 
+  /** Tries the schedule's first requests, whose rows are loaded, as part of the warm-up. */
+  void awaitService() {
+    List<Cause> first = new ArrayList<>();
+    plan.arrivals(workload)
+        .forEach(
+            number,
+            arrival -> {
+              if (arrival.second() < 1 && first.size() < TRIAL_REQUESTS) {
+                first.add(arrival.cause());
+              }
+            });
+    long limit = clock.micros() + TRIAL_MICROS;
+    BooleanSupplier goOn =
+        () -> {
+          clock.sleep(0.1);
+          return clock.micros() < limit;
+        };
+    if (!Trial.pass(first, this::served, goOn)) {
+      meter.failure("the run began before its first requests could be served");
+    }
+  }
+
+  private CompletableFuture<Boolean> served(Cause cause) {
+    Flow flow = workload.flows().get(cause.flow());
+    long now = clock.micros();
+    return call(flow, message(flow, cause, -1, now, deadline(flow, now)))
+        .thenApply(reply -> reply.outcome() != Outcome.FAILED && !reply.degraded());
+  }
+
   Readings run(long start) {
     List<ManagedChannel> channels =
         entries.values().stream().flatMap(lines -> lines.all().stream()).toList();
@@ -135,8 +171,7 @@ final class Generator {
   private void send(Arrival arrival, long due) {
     Flow flow = workload.flows().get(arrival.cause().flow());
     double second = arrival.second();
-    long deadline =
-        due + (flow instanceof Flow.Request r ? r.deadlineMillis() * 1000L : QUERY_DEADLINE_MICROS);
+    long deadline = deadline(flow, due);
     long now = clock.micros();
     meter.time(second, Wait.GENERATOR_LAG, now - due);
     meter.count(second, flow instanceof Flow.Request ? Count.OFFERED : Count.QUERIES);
@@ -153,20 +188,32 @@ final class Generator {
       return;
     }
     open.incrementAndGet();
-    var cause = arrival.cause();
-    var request =
-        new Message(
-            Provenance.NONE, cause, flow.root().id(), cause.seed(), 0, second, now, deadline);
+    Message request = message(flow, arrival.cause(), second, now, deadline);
     var unused =
-        Rpc.call(
-                Objects.requireNonNull(entries.get(flow.service())).pick(cause.seed()),
-                methods.get(flow.id()),
-                request)
-            .handle(
-                (reply, error) -> {
-                  answered(flow, request, due, reply == null ? replyFor(flow, error) : reply);
+        call(flow, request)
+            .thenApply(
+                reply -> {
+                  answered(flow, request, due, reply);
                   return open.decrementAndGet();
                 });
+  }
+
+  private static long deadline(Flow flow, long due) {
+    return due
+        + (flow instanceof Flow.Request r ? r.deadlineMillis() * 1000L : QUERY_DEADLINE_MICROS);
+  }
+
+  private static Message message(Flow flow, Cause cause, double second, long now, long deadline) {
+    return new Message(
+        Provenance.NONE, cause, flow.root().id(), cause.seed(), 0, second, now, deadline);
+  }
+
+  private CompletableFuture<Reply> call(Flow flow, Message request) {
+    return Rpc.call(
+            Objects.requireNonNull(entries.get(flow.service())).pick(request.seed()),
+            methods.get(flow.id()),
+            request)
+        .handle((reply, error) -> reply == null ? replyFor(flow, error) : reply);
   }
 
   private Reply replyFor(Flow flow, @Nullable Throwable error) {

@@ -17,6 +17,10 @@ public final class GeneratorMain {
     Plan plan = folder.plan();
     Generator generator =
         new Generator(folder.workload(plan.options()), plan, Credentials.load(Path.of(args[1])));
+    // Several machines start at an agreed time, and the others' services may not be up yet.
+    if (plan.hosts() == 1) {
+      generator.awaitService();
+    }
     Json.write(folder.readyFile(NAME), ProcessHandle.current().pid());
     Json.write(folder.newFigures(NAME), generator.run(folder.awaitStart(plan.clock())));
   }
