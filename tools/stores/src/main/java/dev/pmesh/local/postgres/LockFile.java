@@ -26,7 +26,7 @@ final class LockFile {
     Path file = data.resolve("postmaster.pid");
     try {
       Matcher holder = HOLDER.matcher(Files.readString(file, ISO_8859_1));
-      if (holder.find() && worksElsewhere(holder.group(), data)) {
+      if (holder.find() && isNoServerOf(holder.group(), data)) {
         Files.writeString(
             file, holder.replaceFirst(NO_PROCESS), ISO_8859_1, StandardOpenOption.WRITE);
       }
@@ -39,7 +39,7 @@ final class LockFile {
   static Optional<ProcessHandle> holder(Path data) throws IOException {
     try {
       Matcher holder = HOLDER.matcher(Files.readString(data.resolve("postmaster.pid"), ISO_8859_1));
-      return holder.find() && !worksElsewhere(holder.group(), data)
+      return holder.find() && !isNoServerOf(holder.group(), data)
           ? ProcessHandle.of(Long.parseLong(holder.group()))
           : Optional.empty();
     } catch (NoSuchFileException stopped) {
@@ -47,10 +47,12 @@ final class LockFile {
     }
   }
 
-  private static boolean worksElsewhere(String pid, Path data) {
+  private static boolean isNoServerOf(String pid, Path data) {
     try {
       return !Files.isSameFile(Path.of("/proc", pid, "cwd"), data);
-    } catch (IOException goneOrForeign) {
+    } catch (NoSuchFileException gone) {
+      return true;
+    } catch (IOException foreign) {
       return false;
     }
   }
