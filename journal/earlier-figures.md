@@ -427,3 +427,76 @@ A join carries one label a table through every join, and a new one is analysed f
 
 `sql.EngineBenchmark` runs one query node. It gives its first answer 2.6 to 3.6 s after its start, peaks at 376 MB, and streams 141 MB/s against
 517 directly. A repeated join of 20 tables takes 3.1 ms against 1.0.
+
+## The main job at 2fe04516
+
+```
+pmesh bench-turns workloads/evening-peak.json --rate 6000 --turns 5 --warmup 75 --from 8000 --to 12000 --steps 3
+```
+
+That is 33 service instances with the [agent](../docs/agent.md) on, three durable brokers and PostgreSQL, with three tightenings.
+The sides [take turns](../docs/workloads.md#taking-turns) on the same requests, and each is charged the CPU that it uses at rest.
+The command ran three times at 2fe04516. Later fixes, one of them to the barriers, were not timed. A ± is two standard errors within a run.
+
+| Runs 1; 2; 3 | Baseline | Mesh | Ratios | Median | Goal |
+| --- | --- | --- | --- | --- | --- |
+| p99 wait, ms: **the tax** | 45; 45; 47 | 74; 66; 74 | 1.63 ± 0.89; 1.45 ± 0.46; 1.58 ± 0.50 | **1.58** | 1.05 |
+| p50 wait, ms | 17.2; 17.3; 18.2 | 22.4; 22.1; 23.0 | 1.30; 1.28; 1.26 | 1.28 | |
+| CPU a request, all processes, µs | 2,560; 2,541; 2,611 | 3,555; 3,478; 3,561 | 1.39; 1.37; 1.36 | **1.37** | 1.05 |
+| Capacity, in steps of 2,000 a second | At least 12,000 | 10,000 in each | | At most 0.83 | 0.95 |
+| Cores in use at rest | 0.58 in each | 1.04; 1.03; 1.09 | | | |
+
+- Every allowed request completed, and no run had a violation or a needless block.
+- The first tightening took 231 to 237 ms, and the others 73 to 104.
+- The tax depends on how full the machine is. This rate is at most half of the baseline's capacity, and the goal is for 60%.
+- The JVMs are still compiling after this warm-up, the guarded ones most. [The journal](agent-cost.md) says where the services' time goes.
+- Blocks save the mesh some work. The runs were not repeated with `--allow-all`, or with the brokers' pace fixed by `-Dpmesh.brokerPace`.
+- The [peer](../docs/workloads.md#the-peer), `--pin` and the noise between two baselines were measured on this workload only [on older code](earlier-figures.md#the-main-job-at-e4d1f02).
+
+## Whole runs of older code
+
+### Against earlier versions
+
+These runs are guarded, with default options, old and new in turn. None had a violation. [The journal](against-earlier-versions.md) has every step.
+
+```
+pmesh bench-capacity workloads/evening-peak.json --rate 7000 --to 19000 --steps 13 --seconds 65 --warmup 90 --drain 10
+```
+
+| Three runs each | d6bc6f4 | 6172158e | Ratio of medians | Goal |
+| --- | --- | --- | --- | --- |
+| p99 wait at 7,000 requests a second, ms | 212; 163; 264 | 70; 65; 53 | 0.31 | 0.5 |
+| p50 wait there, ms | 89; 57; 76 | 23; 21; 20 | 0.28 | |
+| CPU a request there, µs | 3,051; 3,223; 3,213 | 3,022; 3,085; 3,084 | 0.96 | |
+| Capacity, requests a second | no step held; 9,000; 8,000 | 8,000; 10,000; 9,000 | **1.13**, within the noise | 2: missed |
+
+A step lasts 5 s, and the first has no policy change. The host withheld 5 to 30% of the cores from d6bc6f4's first run, and at most 3% from the others.
+One run with `--pin` held 10,000.
+
+Against `first-version` (86cc2dc), with today's workload file on both sides:
+
+```
+pmesh bench workloads/evening-peak.json --rate RATE --seconds 20 --warmup WARMUP --drain 10
+```
+
+| Rate and warm-up | Figure | `first-version` | 6172158e |
+| --- | --- | --- | --- |
+| 600 a second, 60 s, three runs each | p99 wait, ms | 130; 148; 114 | 40; 40; 41 |
+| | CPU a request, ms | 18.1; 17.5; 17.9 | 10.2; 10.2; 10.2 |
+| 7,000 a second, 90 s, one run each | p99 wait, ms | 588 | 52 |
+| | CPU a request, ms | 3.5 | 2.7 |
+| | Requests within 250 ms | 64% | 100% |
+
+### Other workloads
+
+| Workload | Command after `pmesh bench-turns` | CPU ratio; the goal is 1.05 | p99 ratio |
+| --- | --- | --- | --- |
+| Many labels | `workloads/many-labels.json --rate 4000 --turns 4 --seconds 12 --warmup 35` | **1.25 ± 0.02** | 1.20 ± 0.35 |
+| Deep trees with 7% of requests audited, on three machines of 8 cores under the profiler | `deep.json --rate 500 --turns 6 --seconds 33 --warmup 120 --peer` | **1.19 ± 0.04**; the peer 1.09 ± 0.02 | 1.32 ± 0.56 |
+
+`deep.json` is the output of `sed 's/"p": 0.1,/"p": 0.5,/' workloads/hot-deep.json`. Of the 561 µs added with many labels, services take 322, control nodes 133 and compilers 95.
+
+## The last fixes, by themselves
+
+In turn with 67e30b76, 42329aa1 had taxes of 1.55, 1.49 and 1.49, CPU ratios of 1.38, 1.35 and 1.37, and held 10,000 in each run. So the fixes between them cost nothing that shows.
+On another machine of the same kind, 42329aa1 held 12,000 to 14,000. Capacities from different machines should not be compared.
