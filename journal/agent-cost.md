@@ -148,3 +148,65 @@ The first tightening was suspected again. It loads about 15 classes in a service
 ### The first change was taken back
 
 "Stamp a new array only where it is given away" [lost labels](bugs/fresh-array-given-away.md). The runs marked "after" had it, so they understate today's pauses and CPU.
+
+## The third round
+
+The folded workload ran at 1,000 a second, for 20 s after 48 s. The machine had two to four runnable threads for each core, so sizes of code are sound, and times are rough.
+**No timing on a calm machine was made, so no gain on the main job is shown.**
+
+### Why the guarded side compiles more
+
+`jcmd Compiler.codelist` gave all of C2's code in the 11 services after 70 s.
+
+| MB | Baseline | 135fd41f | Cause |
+| --- | --- | --- | --- |
+| gRPC, Netty, Vert.x and Kafka | 9.6 | 11.9 | 1.0 is larger methods. The rest is methods that reach C2 in more JVMs |
+| The agent | 0 | 2.8 | 1.5 is the weavers, which hardly run after the start |
+| The rest of the mesh, with its SQL client | 0.5 | 2.9 | It is more code |
+| The JDK and others | 10.8 | 15.8 | Patterns, method handles and collections, probably much of it for weaving |
+| All | 21.2 | 33.7 | The first row counts a little more of each method, so the rows do not add up |
+
+So the ratio is 1.6 over a JVM's life, and 1.24 in the libraries. **The earlier 2.4 was a window's:** in two pairs of runs here, C2 took 1.7 times the baseline's methods in one window, and wrote 0.98 times its code in the other.
+
+- The same library methods are 10% larger. With no barriers in the JDK's containers they are 7% larger, in one overloaded run. The rest is taken to be advice and the adapters' interceptors.
+- gRPC's code is the same in the two busiest services (1,733 KB against 1,684), and 1,575 against 883 in the five idlest. The likely cause is that leases and the audit use gRPC too. That was not proved.
+- Deoptimisation is not the cause: 132 of C2's methods were thrown away in the window, against 138. Intrinsics and class-data sharing were not tested by themselves.
+
+### Each change by itself
+
+A labelled loop encodes records of 400 bytes as the stand-in does. Each row has the changes above it. The versions ran side by side.
+
+| Change | ns of the thread | ns of the collector |
+| --- | --- | --- |
+| Before | 714; 824; 892 | 1,007; 1,030; 1,305 |
+| A new array is stamped once, as its maker returns it | 542; 581; 678 | 802; 812; 1,022 |
+| One stamp serves a class's writes to an array in one request | 505; 521; 566 | 390; 722; 815 |
+| Each of eight tables keeps its cells oldest first (replaced) | 517 | 507 |
+| One table, oldest first, with striped locks | 533; 553 | 215; 240 |
+
+The collector's cost was cache misses: it met the cells in the order of their hashes. Eight tables still made it cross the young generation eight times.
+
+The first change is not [the one that lost labels](bugs/fresh-array-given-away.md), since no stamp is left to a caller. A maker that calls unknown code keeps its barriers, as that code may leave the zone.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A future's mark is made with no fence, and raised with no lock | ns for two stages, six loops | 900 to 995 | 739 to 873 |
+| The weavers are kept from C2 | MB of C2's code for the agent | 2.8 | 1.2 |
+| A container's write tests its header only if one of its kind was shown (taken back) | MB of the same library methods | 10.3 | 10.4 |
+
+The loop overstates the gain. In the folded workload:
+
+| µs a request | Baseline | Before, two runs | After, one run | Floor, est. |
+| --- | --- | --- | --- | --- |
+| Young collections | 5 | 22; 23 | 18 | 5 |
+| Barriers | 0 | 120; 140 | 123 | 30 |
+| Futures | 0 | 29; 35 | 37 | 15 |
+
+A second run after the changes had five runnable threads a core, and shed 17% of its requests. Its collections took 20 µs for each request that was due.
+A collection still copies 1.4 MB against the baseline's 0.5, since each payload's cell keeps its zone's label alive.
+
+### What is left
+
+- Finding the thread's zone takes two thread locals, and is 30% of the loops for futures and flags.
+- A payload needs its cell, because plumbing may keep it.
+- Without `-XX:+DebugNonSafepoints`, a profile charges an inlined barrier for its neighbours: it showed GHASH under `ByteArrayOutputStream.size`. So the containers' 40 µs of the barriers are overstated, by an unknown part. The one run with that option was too starved to use.

@@ -44,3 +44,26 @@ So the controller now ends the sessions of restarted nodes at once, elections ti
 On 32 quiet cores, in three runs each in turn, 84880290 took 25.3, 26.7 and 23.2 s, and the code with all these changes 17.7, 19.1 and 17.3 s. It also has other changes to the brokers. **The goal of 15 s is still missed.**
 
 **Left.** Kafka fences the dead brokers one by one, so the last comes back as the leader of every partition. Each fetch walks all of them, and the benchmark's producer has room for only 512 batches at a time. A class archive was not built.
+
+## A second profile
+
+One recovery of 18.3 s, on a shared machine whose load was about 25:
+
+| Seconds | Step | Its limit |
+| --- | --- | --- |
+| 4.4 | Until the controller starts | One thread loads and edits classes, and replays the journal |
+| 2.6 | The election, and reading the metadata | A timeout of 0.5 to 1 s, and one thread |
+| 2.1 | Fencing the old processes, and comparing logs | The controller's thread |
+| 4.4 | Opening the logs | Four fifths of the CPU there go to recovery and to making each log's objects |
+| 4.8 | Getting back in sync, and the sends | Nine tenths of the leader's handling go to fetches, each of which walks all 5,000 partitions |
+
+The compilers took over a core of each broker throughout. Three changes were tried, and none is kept, since the machine's load of 40 to 280 hid any gain.
+
+| Change | Seconds |
+| --- | --- |
+| None | 18.7; later 34.8 and 49.7 |
+| Editing the classes during the replay, in the commit "Edit Kafka's classes while a starting broker replays its journal" | 20.2 and 22.2 |
+| That commit, six compiler threads, shallow inlining and a heap of fixed size | 16.8 and 25.0, with 146 s of CPU where the row above took 171 and 178 |
+| That commit, six compiler threads and more room for classes | 92.0 at the highest load, and 39.6 |
+
+**The goal is still missed.** The first and last steps have the most room: a class archive like the control nodes', and a fetch that reads only the partitions that changed.

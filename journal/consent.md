@@ -64,6 +64,9 @@ Single runs on 12 cores of a busy machine. `policy.ConsentFootprint` has 60 mill
 | Texts | 1% | 13.3 MB | 391 to 521 ns |
 | Texts | 5% | 51.7 MB | 819 to 988 ns |
 
+With the digest of the choices and padded ids, at a load of 44 on 32 cores, the same rows had 10.8, 19.2, 13.8 and 53.1 MB, and 803 to 1,055, 390 to 765, 746 to 1,102 and 988 to 1,158 ns.
+These leave out the sorted list that a guard makes for scans, which takes 8 bytes for each member who is not treated by default.
+
 So texts and UUIDs pass 64 MB at about 7 million choices. A filter would be smaller, but would block members who never withdrew.
 
 `control.ConsentBenchmark --enforcers 300 --seconds 15` imports 600,000 withdrawals in 13 s, and then makes 1,000 a second, each a call of its own:

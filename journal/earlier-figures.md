@@ -500,3 +500,41 @@ pmesh bench workloads/evening-peak.json --rate RATE --seconds 20 --warmup WARMUP
 
 In turn with 67e30b76, 42329aa1 had taxes of 1.55, 1.49 and 1.49, CPU ratios of 1.38, 1.35 and 1.37, and held 10,000 in each run. So the fixes between them cost nothing that shows.
 On another machine of the same kind, 42329aa1 held 12,000 to 14,000. Capacities from different machines should not be compared.
+
+## The main job at 67e30b76
+
+The command was that of [today's figures](../docs/performance.md#the-main-job).
+
+| Runs 1; 2; 3 | Baseline | Mesh | Ratios | Median | Goal |
+| --- | --- | --- | --- | --- | --- |
+| p99 wait, ms: **the tax** | 41; 40; 41 | 62; 58; 62 | 1.53 ± 0.37; 1.45 ± 0.14; 1.52 ± 0.25 | **1.52** | 1.05 |
+| p50 wait, ms | 15.7; 15.9; 15.9 | 20.9; 20.9; 21.3 | 1.33; 1.31; 1.34 | 1.33 | |
+| CPU a request, all processes, µs | 2,489; 2,494; 2,496 | 3,404; 3,385; 3,443 | 1.37; 1.36; 1.38 | **1.37** | 1.05 |
+| Capacity, in steps of 2,000 a second that last 5 s | At least 14,000 | 12,000; 10,000; 12,000 | | At most 0.86 | 0.95 |
+| Cores in use at rest | 0.55; 0.54; 0.56 | 0.88; 0.95; 0.92 | | | |
+
+- Three more runs had `--peer --warmup 100` and no steps. The [peer's](../docs/workloads.md#the-peer) taxes were 1.07, 1.19 and 1.13, and the mesh's 1.58, 2.20 and 1.58.
+  Their CPU ratios were 1.05, 1.02 and 1.07, against 1.40, 1.22 and 1.42. The host disturbed the second run.
+
+The same command ran on the last release and on 42329aa1, in turn, on another machine of that kind. These are the guarded sides.
+
+| Runs 1; 2; 3 | 0.1.0 (87e1fe6a) | 42329aa1 |
+| --- | --- | --- |
+| p99 wait, ms | 188; 115; 87 | 63; 60; 55 |
+| The tax | 3.63; 2.54; 2.01 | 1.33; 1.56; 1.40 |
+| CPU a request, µs | 4,092; 4,143; 4,083 | 3,510; 3,436; 3,283 |
+| Capacity | Under 8,000 in each | 12,000, though 10,000 narrowly failed; 12,000; at least 14,000 |
+
+The goal of twice the capacity is not shown.
+
+The first version ran in turn with 67e30b76, both on the latter's workload file. The host disturbed the first version's first run.
+
+```
+pmesh bench workloads/evening-peak.json --rate 7000 --seconds 20 --warmup 75 --drain 10
+```
+
+| Runs 1; 2; 3 | 86cc2dc | 67e30b76 |
+| --- | --- | --- |
+| Requests completed | 62%; 97%; 69% | All |
+| p50 wait, ms | 401; 220; 332 | 23; 23; 27 |
+| p99 wait, ms | Failed | 78; 74; 95 |

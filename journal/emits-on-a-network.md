@@ -57,6 +57,18 @@ A producer with `home.broker` is no longer woken for a new batch while its reque
 - Two requests of a connection at once. By arithmetic that saves a fifth of the median, and costs the brokers a quarter more CPU.
 - Compression. The stand-in's payloads are noise.
 
+## A round that misses its beat
+
+A follower had its leader hold each fetch until the next beat, also when the round had already taken longer than a beat. By arithmetic that adds up to 2.5 ms to the mean round. Such a fetch is now not held.
+A fixed pace holds it as before. A fetch of 48 KB was never held, so this gains nothing at a fleet's highest rates.
+
+Nine producers sent 10,000 events a second, and the rule was switched every 4 s. The machine's load was 60 to 76, so the waits are long and only neighbours compare.
+
+| Four pairs, before → after | Median, ms | Brokers' cores, mean |
+| --- | --- | --- |
+| Round trips of 2 ms | 52 → 53, 54 → 44, 66 → 42, 60 → 51 | 2.8 → 2.9 |
+| Loopback | 23 → 26, 22 → 21, 21 → 21, 23 → 16 | 4.2 → 4.3 |
+
 ## Connections
 
 Every queue now has a share of each topic. An instance writes to one queue, and as a rule reads from one. With a queue for each tenth of the fleet, every queue has a tenth's connections and requests.

@@ -57,3 +57,18 @@ parameterized tests, and a few were new. `SelectionTest` fails if a class with t
 - Priorities then starved the others. They weigh threads, and a run with faults has thousands. `KeyedStateTest`, with a real broker and the lowest weight, took 209 s for 43 s of CPU, and once its broker
   was fenced. So no job has a priority now. Those with a timetable run two at a time, and all others are pinned to the other half of the cores until they have ended.
 - `PrivacyAnswersTest` sends traffic for six seconds however slow its nodes are. At a load of over 100 from other work, two of its cases found no deliveries, so it now counts as a run with a timetable.
+
+## Why 15 minutes is out of reach now
+
+With 4,729 tests a run took 20 min 32 s and 28,700 CPU-seconds, which alone is 15 minutes of all 32 cores. In a profile of one workload and five classes, main threads had 40% of the CPU and the first compiler 18%:
+most of a run is JVMs that start. Each option below ran once, beside its control, on a busy machine.
+
+| Option | CPU-seconds: without; with | Taken |
+| --- | --- | --- |
+| Lint with four cores seen and the first compiler only, on three modules | 469; 220, in no more time | Yes |
+| A budget of 1.4 cores for a short job, which is what 270 of them used. At 2, the last two minutes left 14 cores idle | | Yes |
+| Huge pages; later compiling; a larger first metaspace, in `RevivalTest` | 136; 133, 138 and 135 | No gain |
+| One archive of the libraries' classes for all of a module's JVMs, in `RevivalTest` and `OperationsTest` | 130; 93, and 197; 148 | No |
+
+The archive needs a training run and 19 s for each class path, and by estimate saves one minute of the twenty. With the JDK's generated method handles in it, a JVM that had attached the agent crashed.
+To fill the cores that the runs with a timetable keep free would save up to two minutes, and bring back the failures above.

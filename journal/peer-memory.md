@@ -58,4 +58,4 @@ Each was first shown by a test that failed (`RepliesTest`, `PeerLabelsTest`).
 | A process with no lease went by its last policy, in which the peer was `stateless` or unlisted. | It notes the peer, and its next lease raises the whole process if the peer then remembers. | Refusing the read would fail health checks on unlisted ports in every outage. |
 | A sender kept `known` marks that a restore had lost, and an `emptied` number was used again. | A copy counts only under policies with as many ids set aside, which each restore adds to. | Dropping the copy at each version would abort transfers in flight at each change. |
 
-A child that is running when its own entry is added or widened is [checked again](bugs/running-child-keeps-label.md).
+A child that is running when its own entry is added or widened was the reason to [pump the bytes after all](bugs/running-child-keeps-label.md).

@@ -91,3 +91,20 @@ A busy standby has never replayed all that it has received, so nearly every read
 
 **Why not always?** On a tenth of the fleet, primaries are 75% busy and standbys 15%. But a client there has about 1.3 reads for a shard in each round trip. So each read would cost it three packets in place of one, on machines that are as busy as the primaries.
 That is arithmetic, and was not run. It would pay from about ten reads a round trip. To use a standby's cores, put another shard's primary on its machine.
+
+## Reads that go together
+
+A primary that fell behind got no relief: each lookup still came in its own packet, ran as its own transaction and left in its own packet. Now a pipe that lags takes no more reads, and those of one text that wait go as one transaction.
+A pipe lags when its oldest statement has taken 2 ms more than twice its fastest ever. A limit on depth would have cost a second round trip to any parallel reads, and a fixed time would always hold back a distant client.
+
+Twenty unguarded clients with TLS read rows of 200 bytes from a server that was kept on one core. Old and new alternated, on a machine with a load of 50 to 100.
+
+| Reads a second | Before, in three runs | After |
+| --- | --- | --- |
+| 8,000: median, ms | 2.1; 1.7; 2.4 | 3.0; 1.8; 3.1 |
+| 24,000: p99, ms | 82; 45; 92 | 31; 37; 40 |
+| 36,000: p99, ms | 235; 281; 122 | 120; 59; 158 |
+| 50,000: share within 250 ms | 22%; 27%; 92% | 99.9%; 100%; 86% |
+
+I had expected the server's CPU to halve. It fell by a tenth, and only at the last rate, from 21 µs a read to 19. On loopback a saturated server already saves its wake-ups, which make a read cost 110 µs at the first rate.
+The price is up to a millisecond at the median on a busy server.

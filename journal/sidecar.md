@@ -50,7 +50,7 @@ policies that have both a service `ads` and tables `ads_*` would have gained a r
 
 ## Cost
 
-**The goal of 0.3 ms a hop was met only for Kafka, and that of 150 MB not for all protocols.** `evidence/benchmarks/sidecar` alternates an exchange through the adapter itself with the same through a real sidecar.
+**The goal of 0.3 ms a hop was met only for Kafka. That of 150 MB was met at [the second try](#the-second-try).** `evidence/benchmarks/sidecar` alternates an exchange through the adapter itself with the same through a real sidecar.
 These are single runs of 3,000 samples, on 12 cores of a machine that other work saturated. Its load fell between the two. No quiet machine was measured.
 
 | Median in µs, without and with | A call on one event loop | On gRPC's own threads | Peak resident MB |
@@ -69,6 +69,26 @@ Neither run reached SQL within its time. One of 300 samples gave 789 and 2,941 �
 - The first version took 179 to 195 MB. A heap limit that allows compressed pointers, a young generation of 4 MB, two visible processors and a guard that starts at the first query brought that down. They were not measured apart.
 - Of the rest, classes take about 50 MB and the live heap 29. A shorter class path and a class archive were not tried.
 - A sidecar runs no agent, since it has no application code, and only the quick compiler. Neither choice was timed against its opposite.
+
+### The second try
+
+135fd41f and the changes below took turns on a quiet machine with 32 cores, three times each, with 3,000 samples after as many to warm up.
+I allowed 80 s a run, which was too short: every run was cut off, and none finished gRPC out, Kafka or SQL.
+
+| Each run | Added µs before | After | Peak MB before | After |
+| --- | --- | --- | --- | --- |
+| HTTP in | 440, 433, 372 | 386, 496, 430 | 161, 159, 159 | 146, 146, 146 |
+| HTTP out | 739, 728, 758 | 698, 740, 659, with the second client | 145, 145, 145 | 134, 134, 134 |
+| gRPC in | 521 | 502, 477 | 141 | 131, 131 |
+
+So a busy machine was not why the hop missed its goal. The figures below are single runs on a saturated one, unless they are from this table.
+
+- **Memory.** A JVM keeps each jar's index in its heap, 8 MB for the command's jars. Leaving out the nodes' jars, smaller chunks for gRPC's buffers and no flight recorder events in Netty
+  brought SQL from 163 MB (5,000 samples) to 146 (2,000). They were not measured apart, nor was turning off Tomcat's JMX beans. Kafka took 137 MB with 1,000 samples.
+  What smaller chunks cost large gRPC messages was not measured. One arena for `malloc` gained nothing.
+- **HTTP out.** I guessed that the JDK client's hand-overs were most of the cost. A second client, for whole bodies, did all its work on its selector's thread. It gained about 40 µs of 740, so it was taken out again.
+- **SQL.** A session with no TLS wrote a short reply itself, where it had woken the network thread and waited. No gain is shown: lookups added 364 and 569 µs with it and 603 without, under different loads. So it was taken out again.
+- **Not tried.** A lookup still pays a round trip for `COMMIT`, a gRPC tunnel still has two copying threads, and the optimising compiler is still off.
 
 ## In the promise check
 

@@ -88,7 +88,7 @@ After them, in one run on 32 quiet cores that were 69% idle, the primary's disk 
 That machine could not inject the four faults of links, so **their cost is not measured**.
 ## Left
 
-- A node that is slow only in its CPU is not noticed, nor is a disk whose syncs stay under 175 ms.
+- A primary that is slow only in its CPU is not noticed, though [a broker is](starved-brokers.md). Nor is a disk whose syncs stay under 175 ms.
 - A link that was slow from the start counts as usual. One that is slow only toward clients is not seen.
 - Clients could keep connections to the standbys open, to spare a new primary their handshakes. That was not built.
 - The standby that takes over must be able to carry the load. On a tenth of the fleet, one with fewer cores than its primary could not.

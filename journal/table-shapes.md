@@ -21,6 +21,6 @@ Not taken: a check or an index over all columns, which PostgreSQL would make ane
 Statements compared shapes too, until they got [fingerprints of their own](no-superuser.md). Comparing whole shapes took 75 to 136 µs of CPU a table. With a fingerprint first it takes 34 to 50, and a kept plan pays nothing.
 A repeated enrolment went from 61 to 135 µs a table, and the doctor from 53 to 147. All were measured once, on PostgreSQL 15 and a busy machine.
 
-## What it cannot see
+## With no event triggers
 
-With no event triggers: a refill that nothing has met when a dump is taken, in the copy that is restored from it. [The others are mended](bugs/unseen-refills.md).
+A retyping is followed when it commits, [through a statistics object](bugs/unseen-refills.md), so that no dump hides a refill.

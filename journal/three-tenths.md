@@ -85,7 +85,7 @@ The rate did not hold: 90.5% completed in the first 30 s and 92.0% in the next 6
 
 ## The fifth run
 
-If 120,000 fails, what holds? At 6e2309ca on new machines of the same sizes: a minute each of 60,000, 75,000 and 90,000, then the three faults at 90,000, and again at 60,000. [Scale](../docs/scale.md#three-tenths) has the tables.
+If 120,000 fails, what holds? At 6e2309ca on new machines of the same sizes: a minute each of 60,000, 75,000 and 90,000, then the three faults at 90,000, and again at 60,000. [The figures](#the-fourth-and-fifth-runs-figures) are below.
 **75,000 held,** with a p99 of 196 ms. At 90,000, 99.8% completed, with a p99 of 604. No promise was broken, no backlog was left, and no primary was replaced unasked.
 
 - **These hosts withheld 9 to 11% of all cores,** where the fourth run's withheld 4%. One machine of services lost half throughout, and 75,000 held in spite of it.
@@ -99,3 +99,56 @@ If 120,000 fails, what holds? At 6e2309ca on new machines of the same sizes: a m
 
 The two fleets took 144 and 194 core-hours. What was left could not pay for a third, and the whole fleet would need over three times as much for one run.
 Next, on one machine: a failover onto a standby that is nearly full, a rewind under heavy writes, and a broker that runs at half speed.
+
+## The sixth question
+
+The fourth and fifth runs' counters say more than I had read from them. Primaries were 60 to 74% busy, and their standbys about 10%.
+Nearly all timeouts were of two tables that share a shard. At 60,000 requests a second its primary already took in 65,000 segments a second, and it was about as busy then as at 90,000. So it pays for packets and wake-ups, and hardly for rows.
+
+Two changes follow. Shards can share machines in a ring, so that the same cores hold nearly three times as many primaries. And [reads that wait for a lagging server go together](pipelined-sql.md#reads-that-go-together).
+One machine cannot show what either is worth where a packet costs so much.
+
+First, on a tenth of 241 cores: does a machine with one primary and two standbys stay under half busy at 40,000, and does it survive taking over a second primary? If so, do three tenths hold 120,000 on the same 689 cores as before, and what do the three faults cost?
+
+## The sixth run
+
+**The tenth** had nine shards on nine machines. It completed all of 40,000 a second for 48 s, with a p99 of 193 ms. The databases' machines were at most 48% busy, and a read's p99 stayed under 30 ms in every window.
+
+The brokers were the trouble. One lost a third to a half of its time to its host, and stood aside and came back again and again. The step of 35,000 had a p99 of 401 ms, and 8,900 requests failed just before it.
+Then another broker was killed, when the starved one had been aside for 90 s. Appends failed for 2 s while it caught up, and it was then the only follower. Most requests failed for 5 s, and some for 30.
+That is 8 s of traffic, with the kill of a primary that cannot be told from it. It is the price of standing aside, and is not mended.
+
+**Three tenths** ran at 9a78c054 on 689 cores: three control nodes of 6, nine brokers of 7, and 26 machines of databases and 50 of services with 8. **120,000 held,** narrowly, for one minute. [Scale](../docs/scale.md#three-tenths) has the tables.
+
+- **A slow primary no longer set the rate.** Hosts withheld 9% of all cores, 41% of one machine of databases and 52% of one of services. A read's p99 was 33 ms, where the fourth run had 813.
+- **No primary was replaced unasked.** The killed one's standby took over in 0.5 s, but requests failed for 9 s, at first 8% of all. Why that takes so long was not found. The old primary had caught up 15 s after its restart.
+- Nearly all failures at 105,000 and 120,000 fell in one second each, for no known cause.
+- **Each change's own gain is not measured.** The run had the ring, shared reads, brokers that stand aside, keepers that keep a busy primary, cheaper barriers, and four more machines of services.
+- The largest share was 383 KB, against a goal of 200. No whole machine of the ring was lost, only single processes.
+
+Not tried: reading from standbys always, and a cheaper guarded write. The counters showed packets as the cost, which the first would add to and the second not touch. The two fleets took 42 and 164 core-hours.
+
+## The fourth and fifth runs' figures
+
+| Requests a second | 60,000 | 75,000 | 90,000 | 120,000 |
+| --- | --- | --- | --- | --- |
+| Completed within their deadline | all | all but 2 | 99.8% | 92.0% |
+| Wait, ms: median; p99 | 52; 189 | 56; 196 | 75; 604 | 184; failed |
+| p99 wait of an emit; a read; a write, ms | 96; 26; 39 | 85; 40; 50 | 100; 396; 361 | 239; 813; 868 |
+| CPU a completed request, µs | 3,470 | 3,007 | 2,652 | 2,175 |
+
+## Earlier faults on a tenth
+
+This was before the last fixes of 0.2.0. Each fault below came ten times in one run at a level 22,000 requests a second. No promise was broken.
+
+| Fault | Traffic lost: median | Worst | Goal |
+| --- | --- | --- | --- |
+| A broker is killed | 0.01 s | 0.7 s | 0.5 s |
+| It returns | 0.03 s | 1.8 s | none |
+| A broker is frozen for 4 s, and wakes | 0.6 s | 2.1 s | 1 s |
+| The roots' leader is killed | 3 requests | 1.3 s | none |
+| A warden is frozen for 3 s | none | 1.0 s | none |
+| Nine instances are killed | 0.01 s | 0.7 s | |
+| They return | none | 2.1 s | none |
+
+The faults were 5 to 16 s apart, so a figure can hold what the one before left. Most of the worst fell in one span of 50 s in which a fifth of all requests failed, for no known cause.

@@ -54,6 +54,20 @@ That at once stopped the stand-in, whose recorder and fault dials are mapped and
 
 **Test.** `ForeignFilesTest`, from `whatAProgramWritesOverAPublicFile` on, and `MappingsTest`.
 
+## foreign-write-keeps-label
+
+The seals above missed a program that wrote while a service had the file open, or was replacing it.
+
+**Fix.** Every file in a listed place is read under that place's purposes, on top of its stamp. It no longer matters who wrote it or when. `Seal`, `Sealer` and their advice on every write and close are deleted, and old seals are ignored.
+
+**Cost.** A public file in a listed place is no longer public. That was the reason against this fix before, for a container's spool folder. Its owners now declare such a folder `stateless`, which is approved like any loosening, as for a peer.
+There a file has its stamp alone, and one with no stamp still has its place's purposes. If the declaration is false, as when `cp` overwrites a stamped file there, nothing notices.
+
+**Not taken.** Each of these would narrow the gap again. A checksum of what services wrote needs the whole file read back, and fails with two writers. `fanotify` misses mapped writes and other hosts, and containers forbid it.
+A kernel lease cannot tell a second service from `cp`.
+
+**Test.** `ForeignFilesTest.soDoesWhatItWritesWhileAServiceIsWriting`. Tests of stamps, links and moves now list their places as `stateless`, so that the place's label cannot hide a lost stamp.
+
 ## Which literal is logged
 
 `log.info(believer ? "a" : "b")` printed the literal of a blocked event. A level, a logger and an exception's class and trace can be chosen in the same way.

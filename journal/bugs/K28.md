@@ -19,3 +19,18 @@
 
 **What is left.** `pmesh up --policy` takes such a name in a cluster's first policy for a route, and says so. Policies of 0.2.0 have `edit-faith: [religion]` beside tables with no source, and until a service enters it,
 nothing tells that route from a wrong name of such a table. Refusing the one refuses the other.
+
+**Why no rule closes it.** Two rigs of cases that were written for 0.2.0 must keep working as they are. One starts a cluster with `"ev-*": {kind: topic, carrier: true}`, no source for any topic, and `edit-faith: [religion]`.
+None of its programs ever enters that route. Its case for interceptors sends a record to `ev-a` under a public route, consumes it, and prints it where only public data may go.
+Now take a user who meant `ev-a` and wrote `edit-faith`. Her policy, her commands and her program are the rig's, byte for byte, and for her that print is the leak.
+Whatever a rule looks at, and whenever it looks, it gives both the same answer. The rig's table `t_items`, which a client for ads reads, gives the same pair for tables. This is argued from the rigs' text, and none of these was built:
+
+| Rule | Fails because |
+| --- | --- |
+| Refuse the policy, or the enrolment or topic that has no source | The rigs do each of these. |
+| Refuse reads of stores with no source until some service has entered the route | That rig never enters it. |
+| Give such stores the label of every source of unknown kind | Its print and its client for ads would be blocked. |
+| Take only names with a hyphen for routes | Topics have hyphens too, so it only narrows the leak. It also refuses `signup`. |
+| Ask at a terminal | A script has none. |
+
+The fix is to give up those policies: write `route:edit-faith` in the two rigs, and delete `bare_routes` from `CommitRequest`, `Proposal` and `UpCommand`. `pmesh policy apply` already refuses such a name, also in a first policy.

@@ -11,6 +11,23 @@ If anybody has been erased, guards refuse such a table under `subjects` until an
 
 **A wrong guess.** Repeating the erasures in `pmesh sql enrol` left out operators, Java, and services that were running.
 
-**What is left.** Rows with no label, as from a dump made before enrolment, cannot be told from new ones. Clients of an open table are not bound.
+**What that left.** Rows with no label, as from a dump made before enrolment, passed for new ones.
 
-**Test.** `RestoredTablesTest.erasedMembersStayOutOfReachUntilTheyAreErasedAgain`, `RollbackRecoveryTest.baseBackupIsRefusedUntilErasuresAreRepeated` and `ConsentCommandsTest`.
+**The second fix.** Every row that comes past the guard counts as a return, unless the database can tell that it is not: by an insert or `COPY`, in a table that is enrolled with rows, in an attached partition, or while the triggers were missing.
+To void the record for each would close an open table at its clients' first insert. So an erasure leaves the erased keys in `pmesh.erased`, and the trigger looks each row up there.
+A return is a row in `pmesh.arrivals`, since an update of the table's record would make those clients wait for each other. An erasure waits for their open inserts.
+
+**The price.** The list hears of a grant only at the next `erase --again`. Until then, a row of hers that comes past the guard closes its table to guards.
+
+The lookup made unguarded inserts slower still, so a statement's first row now settles the matter for its others, unless somebody was erased or a column follows the label's.
+A statement of one row pays for both. Three runs each in `psql`, alternating with the earlier code, on a busy machine:
+
+| Into an open table | Not enrolled | Before | With the lookup | And the shortcut |
+| --- | --- | --- | --- | --- |
+| 50,000 rows in one statement | 65 to 108 ms | 1,276 to 2,574 | 2,085 to 3,829 | 288 to 447 |
+| 5,000 statements of one row | 17 to 27 ms | 209 to 446 | 352 to 545 | 403 to 640 |
+
+**What no fix can reach.** A client with no guard reads what is in an open table. A restored database knows nothing of later erasures, and such a client never asks the control plane.
+And a transaction above `READ COMMITTED` whose snapshot is older than an erasure, and whose first insert is later, does not see her key. It is like a write of hers that a service sends late.
+
+**Test.** `WithdrawnMembersTest.rowsWithNoLabelCloseTheirTableOnlyIfTheyBringHerBack`, `RestoredTablesTest.erasedMembersStayOutOfReachUntilTheyAreErasedAgain`, `RollbackRecoveryTest.baseBackupIsRefusedUntilErasuresAreRepeated` and `ConsentCommandsTest`.

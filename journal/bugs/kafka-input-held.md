@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), once inputs [waited for bare items](kafka-work-unseen.md).
 
-**How it shows.** An input is never committed if its worker adds a new object to a pool or never enters a zone. If its handler keeps recent items in a blocking queue, it waits until its item is pushed out.
+**How it shows.** An input is never committed if its handler or worker adds a new object to a pool, or its worker never enters a zone. If its handler keeps recent items in a blocking queue, it waits until its item is pushed out.
 An error in the log names the input and the cure. Nothing is lost.
 
 ## Why no rule both loses nothing and never waits in vain
@@ -14,7 +14,7 @@ A rule sees only what a program has done so far. Each row has two programs that 
 | The handler adds to a blocking queue | It is a list of recent items | A worker starts later and sends them | Wait |
 | The worker adds a new object to a queue that handlers poll | It is a buffer for their pool | It is a reply, which the next handler sends | Wait |
 | A worker takes the item, changes a field, and asks for more | It counts | It gathers a batch, or a sum to send | Wait |
-| The handler polls an empty queue, and adds a new object | It is a buffer for its pool | The next call sends it | Commit |
+| The handler polls an empty queue, and adds a new object | It is a buffer for its pool | The next call sends it | Wait |
 | The handler leaves a value in a field or a collection | It is a cache | A timer sends it | Commit |
 
 To commit at any time loses the second program's output in a crash. Never to commit holds the first for good. Only the program can say which it is, by `Zones.detach` or by returning a stage.
@@ -26,6 +26,6 @@ Where it says nothing, the adapter waits in the shapes that usually mean work, a
 | Hand the input over again after a while | The next call leaves the same item. |
 | Store the held input in a topic, and commit | Nothing says when it may leave that topic, so every start handles all of them again. |
 | Go on past a held input without limit | The service then looks well, and its next rebalance handles days of input again. |
-| Wait in every row | Each handler that caches, counts or fills a pool would stop. |
+| Wait in every row | Each handler that caches or counts would stop. |
 
 **Test.** `BareItemsTest` has the choices of the first four rows.

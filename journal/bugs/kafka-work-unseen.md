@@ -14,15 +14,21 @@ The earlier objections to this rule, and what became of them:
 
 | Objection | Answer |
 | --- | --- |
-| A buffer that goes back to its pool would stop the commits | Its sender also takes from that queue, and finds nobody's work there. Such a put is not awaited. |
+| A buffer that goes back to its pool would stop the commits | That very object came out of that queue as nobody's work. Only such a put is not awaited. |
 | So would a queue that is only used as a list | One that does not block, and was never asked for an item, is not awaited. |
 | Taken is not sent, and a worker that gathers a batch comes back before it has sent | A turn ends only when the worker comes back after it has entered a zone or handed work on. |
 | A client's heartbeat would stop the commits | Only a timer that is set through Reactor, RxJava or Mutiny, with no other library on the stack, is awaited. The first try also waited for RxJava's evictor of idle threads, and the test hung. |
 
 **Cost.** A worker that never enters a zone now holds its inputs, with an error in the log that says so. It cannot be told from one that is gathering its first batch, and a wait loses nothing.
 
-**What no rule can cover.** A value that is left in a field or a collection, or with another library, may be a cache entry that is never sent. Waiting for it would stop every handler that counts or caches.
-The same goes for a queue that does not block, until the first time that somebody asks it, and for an item that a worker keeps after its turn. A handler that polls its queue before it adds to it looks like the user of a pool, from the first time that it finds nothing there.
-One that calls `drainTo` did too, and is now awaited: that is no way to borrow. A stock consumer loses all of these. The handler says that they are work by returning a stage. [The proof](kafka-input-held.md) pairs each with a program that must not wait.
+**A queue that the handler polls.** The first rule took any queue in which a call had found no work for a pool, and waited for nothing that the call added to it. So a handler that flushed its outbox and then added to it lost that item.
+The same went for what a second handler made of an item. Now every new item is work. The price is that a handler which fills a pool on demand must add the new object inside `Zones.detach`, as a worker already had to. If it does not, its input waits and the log says so.
+A softer rule would take the item for a buffer once another call had put it back. That spares such pools, but a queue of retries makes the same calls, and would still lose.
+
+**What no rule can cover.** A value that is left in a field or a collection, or with another library, may be a cache entry that is never sent. `last.put(key, value)` is the whole handler both of a cache and of a service whose timer sends `last` once a day.
+Until that timer runs, the two have done the same. To commit loses the second's output in a crash. To wait or to refuse stops the first, and with it every handler that counts or caches.
+
+A queue is such a collection if it does not block and nobody has yet asked it for an item. It is a field if each call takes the last call's item out and puts a new one in, such as a sum: only the newest input then waits, or none would ever be committed.
+What a worker keeps after its turn, or a handler writes into a borrowed object, is in a field too. A stock consumer loses all of these. The handler says that they are work by returning a stage, or keeps them in keyed state. [The proof](kafka-input-held.md) has the other pairs.
 
 **Tests.** `BareItemsTest`, `QueuedItemsTest`, `ErrandsTest`.

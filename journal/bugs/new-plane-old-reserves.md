@@ -17,11 +17,15 @@ beside the credentials, and the root deletes it before it serves. It is void onc
 | No reserve longer than the plane's age | Sound, but a first start would wait as long as its authority has existed, and a young cluster would ride out no outage. |
 
 **Second fix.** In an authority's first hour, unspent proofs could be had from copies of the roots' folders, or from a copy of the authority, which `pmesh up --authority` itself makes.
-The proof and the authority's list of names now say in which inode, at what change time and in which boot they were written, and count nowhere else.
+The proof and the authority's list of names then said in which inode, at what change time and in which boot they were written, and counted nowhere else.
 The inode alone is not enough, as `cp -a` over a folder keeps it. [K58](K58.md) could not use the change time, because `chown` moves it. Here that costs one wait.
 
-**Cost.** A cluster on several machines runs on copies, so it starts as one with an older authority does: its first policy waits 93 s, and cannot have `opt_out` consent. `pmesh bench` and the promise check start and end all their enforcers, and vouch for their copies.
+That left a file system that is rolled back to a snapshot with no reboot, which brings back the very files.
 
-**What is left.** In that hour, a file system that is rolled back to a snapshot, with no reboot, may bring back the very files.
+**Third fix.** No stored proof can survive that, so none is stored. The process that makes an authority remembers it, and hands the proof to the first root of each name that it starts, in the environment of that one process.
+The root forgets it before it serves. The files, their inodes and the hour are gone.
 
-**Test.** `LostReservesTest.aNewControlPlaneWaitsOutTheReserveOfAnEnforcerThatNeverHearsOfIt`. `FirstUseTest` has the copies.
+**Cost.** Only `pmesh up` on one machine, with a new authority, now starts at once. Any other new control plane waits 93 s for its first policy, once, and that cannot have `opt_out` consent.
+`pmesh bench` and the promise check start and end all their enforcers, and vouch for their copies.
+
+**Test.** `LostReservesTest.aNewControlPlaneWaitsOutTheReserveOfAnEnforcerThatNeverHearsOfIt`, and `FirstUseTest.onlyTheChildThatIsHandedTheProofHasIt`, where a root finds its files as they were issued.

@@ -17,6 +17,9 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | A field behind any handle | Each accessor from a `Lookup` is wrapped, and a static `VarHandle` is asked for its field |
 | What a serialisable lambda captures | Its wrapper has the same interfaces, and the lambda's serial form |
 | A scope that a wrapper opens | A call to a class with a `Scope` in a field counts as one to the scope |
+| An argument that a call writes to before it throws | A call's loans are in a variable that the method's handlers and its end settle too. A handler for each call would have needed a frame that suits all the handlers around it |
+| A scope that a constructor opens | Constructors have their variables tracked, with one handler on each side of `super()`. Such a class's final fields get barriers |
+| Any serialisable method reference | It is made twice. One has a bridge and runs, and the other is serialised. The earlier guess, that it can have no bridge, took the two for one object |
 
 ## Left, and why
 
@@ -24,11 +27,10 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | --- | --- |
 | A framework's own state behind a question or a second view; a tag that it computes; meters through JMX | It takes barriers inside frameworks. Those cost 1.9 times the CPU, and raised 400 of 400 public requests, since frameworks fill their caches in whichever request comes first |
 | A framework's write to an array or collection that it got by iterating or a plain call | To mark every one that woven code returns would give each a weak reference |
-| Its write to a passed array on its own thread, or in a call that throws. A read that races with the call | The comparison comes when the call returns. To stamp before it would label every shared array that a framework only reads |
+| Its write to a passed array on its own thread, or in a `super()` that throws. A read that races with the call | The comparison comes when the call ends, and the JVM allows no handler around `super()`. To stamp before the call would label every shared array that a framework only reads |
 | A client's pooled objects, such as Netty's buffers | A stamp would pass to the object's next user |
 | Native code and memory | No bytecode touches them |
-| A variable behind a constructor, an interface or several classes | A method is woven before its callees are known. To track all variables of all methods would put a call at each load and store |
-| An unbound serialisable method reference | Its serial form names its target, and its class checks that name as it reads it back, so it can have no bridge |
+| A variable behind an interface or several classes | A method is woven before its callees are known. To track all variables of all methods would put a call at each load and store |
 | A write that did not happen | No code runs, so no barrier can. To label all that a branch could have written takes an analysis of the whole program |
 | A method that is running at a late attach, or is too large | The JVM does not take new code for them |
 

@@ -1,6 +1,7 @@
 package dev.pmesh.exits;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -41,9 +42,9 @@ class HardLinksTest {
     app =
         new GuardedProcess(
             "file:" + secret + "*",
-            "matchmaking",
+            "matchmaking" + STATELESS,
             "file:" + ads + "*",
-            "ads",
+            "ads" + STATELESS,
             "export",
             "matchmaking",
             "process:cat",

@@ -77,13 +77,13 @@ class ReadBackTest {
     app =
         new GuardedProcess(
             "file:" + dir + "/matches*",
-            "matchmaking",
+            "matchmaking" + STATELESS,
             "export",
             "matchmaking",
             "process:cat",
             "matchmaking" + STATELESS,
             "file:" + dir + "/ads*",
-            "ads");
+            "ads" + STATELESS);
     secret = dir.resolve("matches");
   }
 

@@ -52,6 +52,13 @@ public final class Erasure {
       SELECT nspname, relname FROM pmesh.tables JOIN pg_class c ON c.oid = rel
       JOIN pg_namespace n ON n.oid = relnamespace ORDER BY id""";
 
+  private static final String LIST = "SELECT pmesh.list_erased(?, ?, ?, ?::text[])";
+
+  private static final String BEHIND =
+      """
+      SELECT id FROM pmesh.tables JOIN unnest(?::int[], ?::text[]) given (id, col) USING (id)
+      WHERE listed_late OR member_column IS DISTINCT FROM col OR id IN (SELECT id FROM pmesh.unswept())""";
+
   /** No index has them all. The first test is the cheaper one. */
   private static final String SPELLINGS =
       """
@@ -124,7 +131,13 @@ public final class Erasure {
   @CanIgnoreReturnValue
   public Map<String, Long> erase(String member, String who, Consumer<AuditEvent> audit)
       throws SQLException {
+    list(new long[] {Members.refusalKey(member)}, new String[0]);
     return erase(asOperator(() -> spellings(member, true)), who, audit);
+  }
+
+  /** Whether a table may lack earlier erasures, so that {@link #repeat} is due. */
+  public boolean isBehind() throws SQLException {
+    return !Queries.run(operator, BEHIND, tableIds(), columns()).isEmpty();
   }
 
   /**
@@ -136,7 +149,26 @@ public final class Erasure {
     if (!policy.choices().hasErasures()) {
       return Map.of();
     }
+    list(policy.choices().erased().toArray(), columns());
     return Sweeps.run(Access.on(operator), tables.keySet(), () -> erase(erasedIds(), who, audit));
+  }
+
+  /** Tells the database whose rows must not come back past the guard. */
+  private void list(long[] keys, String[] columns) throws SQLException {
+    Locks.briefly(
+        operator, () -> Queries.run(operator, LIST, keys, policy.edition(), tableIds(), columns));
+    for (int id : tableIds()) {
+      Locks.briefly(
+          operator, "SELECT pmesh.await_inserts(" + id + ", " + (columns.length > 0) + ")");
+    }
+  }
+
+  private int[] tableIds() {
+    return tables.keySet().stream().mapToInt(Table::id).toArray();
+  }
+
+  private String[] columns() {
+    return tables.values().stream().map(Whose::column).toArray(String[]::new);
   }
 
   private Set<String> erasedIds() throws SQLException {
@@ -303,9 +335,9 @@ public final class Erasure {
     return Objects.requireNonNull(tables.get(table));
   }
 
-  /** The ids with a member's key that have her own form, or that have another and are in use. */
+  /** The ids that have a member's key, or else the others in use that are the same number. */
   private Set<String> spellings(String member, boolean own) throws SQLException {
-    long key = Members.checkedKey(member);
+    long key = Members.refusalKey(member);
     String plain = Members.plain(member);
     Set<String> ids = new TreeSet<>(Set.of(member));
     if (own || !count(Set.of(plain)).isEmpty()) {
@@ -316,10 +348,13 @@ public final class Erasure {
       if (whose(table).type() == KeyType.TEXT || whose(table).type() == KeyType.CHAR) {
         String query =
             SPELLINGS.formatted(Sql.quote(whose(table).column()), table.relation().sqlName());
-        ids.addAll(Queries.run(operator, query, common.group(1), key));
+        ids.addAll(Queries.run(operator, query, common.group(1), Members.key(plain)));
       }
     }
-    ids.removeIf(id -> Members.form(id).equals(Members.form(member)) != own);
+    ids.removeIf(
+        id ->
+            (Members.isId(member) ? Members.isId(id) && Members.key(id) == key : id.equals(member))
+                != own);
     return ids;
   }
 

@@ -28,6 +28,7 @@ final class Scripts {
           "bypass.sql",
           "fills.sql",
           "shapes.sql",
+          "retyping.sql",
           "effects.sql",
           "changes.sql",
           "printing.sql",

@@ -77,7 +77,9 @@ public record StoredLabel(Label label, boolean predates, boolean damaged) {
 
   /** The same for all rows of a new table, which alone keep a screened crowd as their members. */
   public static String textOfCopy(Label label) {
-    return label.subjects().isCrowd() ? encode(label) : text(label);
+    return label.subjects().isCrowd()
+        ? encode(label.about(label.subjects().asBatch()))
+        : text(label);
   }
 
   public static StoredLabel parse(String text) {

@@ -40,6 +40,7 @@ final class Triggers {
         BEGIN
           SET LOCAL pmesh.operator = on;
           EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %%s', target) INTO held;
+          PERFORM pmesh.note_arrival(target) WHERE held IS NOT NULL;
           IF held IS NOT NULL
             AND NOT (SELECT pmesh.covers(high_water || ',-,%s', held) FROM pmesh.tables WHERE rel = target) THEN
             PERFORM pmesh.new_epoch();

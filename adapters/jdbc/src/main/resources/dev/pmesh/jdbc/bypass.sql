@@ -64,7 +64,7 @@ BEGIN
   ELSIF op = 'TRUNCATE' THEN
     -- It also removes rows that an old snapshot lacks. This fails if the label has risen since.
     PERFORM FROM pmesh.tables WHERE id = own.id
-      AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') FOR SHARE;
+      AND pmesh.keeps_snapshot() FOR SHARE;
     PERFORM pmesh.raise_floor(own.id, own.high_water);
     RETURN NULL;
   ELSIF own.open AND own.kind IS NULL THEN
@@ -118,6 +118,25 @@ BEGIN
   RETURN given;
 END $$;
 
+-- Names the present statement's rows in one table. A setting with this value says that those which come
+-- with no label need nothing but the empty one.
+CREATE OR REPLACE FUNCTION pmesh.these_rows(part oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT concat(part, '/', date_part('epoch', statement_timestamp()), '/',
+    current_setting('pmesh.declaration', true), '/', current_setting('pmesh.guard', true)) $$;
+
+-- After a row that was inserted past the guard. Gives the column in which to look it up, if any.
+CREATE OR REPLACE FUNCTION pmesh.inserted(part regclass) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  col text := pmesh.expect_rows(pmesh.root(part));
+BEGIN
+  -- If a column follows the label's, each caller's text has to be checked.
+  IF col IS NULL AND concat(current_setting('pmesh.checked', true), current_setting('pmesh.declaration', true)) = '' THEN
+    PERFORM set_config('pmesh.plain', pmesh.these_rows(part), true)
+    FROM pmesh.tables WHERE rel = pmesh.root(part) AND open;
+  END IF;
+  RETURN col;
+END $$;
+
 -- A session compiles this anew for each trigger, and goes through all such plans whenever any table
 -- is analysed or changed. So it has as few as can be. See journal/bugs/loads-of-many-tables.md.
 CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
@@ -125,10 +144,15 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   unused text;
 BEGIN
-  IF TG_LEVEL = 'ROW' THEN
+  IF TG_WHEN = 'BEFORE' AND current_setting('pmesh.plain', true) = pmesh.these_rows(TG_RELID)
+    AND NEW.pmesh_label = pmesh.unfilled() THEN
+    NEW.pmesh_label := '-';
+  ELSIF TG_LEVEL = 'ROW' THEN
     NEW.pmesh_label := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NEW.pmesh_label, OLD.pmesh_label, NEW.ctid);
+    unused := CASE WHEN TG_OP = 'INSERT' AND concat(current_setting('pmesh.guard', true)) NOT IN ('wide', 'untraced')
+      THEN pmesh.look_up(TG_RELID, pmesh.inserted(TG_RELID), NEW) END;
   ELSE
-    unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL);
+    unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL) || set_config('pmesh.plain', '', true);
   END IF;
   RETURN NEW;
 END $$;

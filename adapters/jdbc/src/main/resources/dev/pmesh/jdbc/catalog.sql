@@ -95,7 +95,7 @@ BEGIN
   IF has_rows OR came_labelled THEN
     PERFORM pmesh.inherit(target, came_labelled, passport);
   END IF;
-  PERFORM pmesh.owe_sweep(target) WHERE has_rows AND came_labelled;
+  PERFORM pmesh.owe_sweep(target) WHERE has_rows;
   PERFORM pmesh.mark_new_columns(target) WHERE has_rows;
   RETURN has_rows;
 END $$;

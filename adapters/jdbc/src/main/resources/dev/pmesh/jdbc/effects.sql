@@ -52,6 +52,7 @@ BEGIN
     UNION ALL SELECT 'cascade', target::oid
     WHERE EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND confdeltype = 'c')
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'pmesh_cascade')
+    UNION ALL SELECT 'column', col::oid FROM pmesh.unwired(target) col
     -- The argument of its trigger tells which attachment was seen.
     UNION ALL SELECT 'partition', inhrelid FROM pg_inherits i WHERE inhparent = ANY (parts)
       AND pmesh.is_plain_partition(inhrelid)
@@ -75,7 +76,7 @@ BEGIN
   PERFORM pmesh.close_table(part) WHERE NOT own.open;
   EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM ONLY %s', part) INTO held;
   IF held IS NOT NULL THEN
-    PERFORM pmesh.new_epoch(), pmesh.bring(target, held);
+    PERFORM pmesh.new_epoch(), pmesh.bring(target, held), pmesh.owe_sweep(target);
     PERFORM pmesh.inherit(target, true, passport) FROM pmesh.passport(part)
     WHERE NOT to_jsonb(own.names) @> (passport -> 'names');
   END IF;
@@ -89,6 +90,8 @@ BEGIN
   FOR misfit IN SELECT * FROM pmesh.misfits(target) LOOP
     IF misfit.kind = 'trigger' THEN
       PERFORM pmesh.mute(misfit.id, true);
+    ELSIF misfit.kind = 'column' THEN
+      PERFORM pmesh.wire(target, misfit.id::int);
     ELSIF misfit.kind = 'partition' THEN
       PERFORM pmesh.take_in(target, misfit.id);
     ELSE

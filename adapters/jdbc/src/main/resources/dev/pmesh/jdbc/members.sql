@@ -9,7 +9,7 @@ CREATE OR REPLACE FUNCTION pmesh.member(id int8) RETURNS int8 LANGUAGE sql STABL
 CREATE OR REPLACE FUNCTION pmesh.member(id uuid) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS $$
   SELECT pmesh.hashed_member(id::text) $$;
 
--- Null for a text that can be no id.
+-- Null for a text that can be no id. A padded number has the key of the plain one.
 CREATE OR REPLACE FUNCTION pmesh.member(id text) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS $$
   SELECT CASE
     WHEN id ~ '^(0|[1-9][0-9]{0,18})$' AND lpad(id, 19) <= '9223372036854775807' COLLATE "C" THEN id::int8
@@ -20,6 +20,14 @@ CREATE OR REPLACE FUNCTION pmesh.member(id text) RETURNS int8 LANGUAGE sql STABL
       THEN id::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 END
       THEN pmesh.member(id::numeric::int8)
     ELSE pmesh.hashed_member(id) END $$;
+
+-- The same, but a padded number has its own key, or else none.
+CREATE OR REPLACE FUNCTION pmesh.exact_member(id text) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT CASE
+    WHEN id !~ '^[-+]?[0-9]{1,31}(\.0{1,31})?$' OR id ~ '^(0|-?[1-9][0-9]*)$' THEN pmesh.member(id)
+    WHEN id ~ '^\+?0{0,20}(0|[1-9][0-9]{0,14})(\.00?)?$' THEN (65::int8 << 57) | id::numeric::int8 | ((
+      6 * (length(ltrim(id, '+')) - length(id::numeric::text)) + 2 * scale(id::numeric) + (id ^@ '+')::int)::int8 << 50)
+    WHEN id::numeric NOT BETWEEN -9223372036854775808 AND 9223372036854775807 THEN pmesh.hashed_member(id) END $$;
 
 -- The members of a group. A ninth says that they are more than a label names.
 CREATE OR REPLACE FUNCTION pmesh.few_with(few int8[], member int8) RETURNS int8[]

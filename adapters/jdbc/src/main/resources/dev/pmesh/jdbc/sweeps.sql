@@ -1,4 +1,4 @@
--- Telling the tables into which a restore may have brought erased members' rows back.
+-- Telling the tables into which a restore or load may have brought erased members' rows back.
 
 -- Names this copy of the schema, which a dump does not keep, and then this run of the server.
 CREATE OR REPLACE FUNCTION pmesh.here() RETURNS text
@@ -10,16 +10,117 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 ALTER TABLE pmesh.tables ADD IF NOT EXISTS swept text NOT NULL DEFAULT '';
 ALTER TABLE pmesh.tables ALTER swept SET DEFAULT pmesh.here();
 
+-- The keys of erased members, and the edition of the policy that said so.
+CREATE TABLE IF NOT EXISTS pmesh.erased (member int8 PRIMARY KEY, edition int8 NOT NULL);
+
+-- The column to look up there. It is null until a guard or an erasure has met the table under subjects.
+ALTER TABLE pmesh.tables ADD IF NOT EXISTS member_column text;
+
+-- Whether some erasures are older than that, and were not repeated since.
+ALTER TABLE pmesh.tables ADD IF NOT EXISTS listed_late boolean NOT NULL DEFAULT false;
+
+-- The tables that got a row past the guard which may be such a member's. No writer waits for another here.
+CREATE TABLE IF NOT EXISTS pmesh.arrivals (tbl int, id uuid DEFAULT gen_random_uuid(), PRIMARY KEY (tbl, id));
+
+-- In microseconds since 1970. No snapshot hides a sequence's value.
+CREATE SEQUENCE IF NOT EXISTS pmesh.last_erasure;
+
+CREATE OR REPLACE FUNCTION pmesh.keeps_snapshot() RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT current_setting('transaction_isolation') IN ('repeatable read', 'serializable') $$;
+
+CREATE OR REPLACE FUNCTION pmesh.note_arrival(target regclass, always boolean DEFAULT false) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO pmesh.arrivals SELECT id FROM pmesh.tables t
+  WHERE rel = target AND (always OR NOT EXISTS (SELECT FROM pmesh.arrivals WHERE tbl = t.id));
+  IF FOUND THEN
+    PERFORM pmesh.new_epoch() FROM pmesh.tables WHERE rel = target AND member_column IS NOT NULL;
+  END IF;
+END $$;
+
+-- For rows that come past the guard. Gives the column in which each must be looked up, if any.
+CREATE OR REPLACE FUNCTION pmesh.expect_rows(target regclass) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  col text;
+BEGIN
+  -- An erasure either waits and sees these rows, or is seen here.
+  PERFORM pg_advisory_xact_lock_shared(hashtext('pmesh.erased'), target::oid::int);
+  IF pmesh.keeps_snapshot() AND pg_sequence_last_value('pmesh.last_erasure')
+    BETWEEN extract(epoch FROM now()) * 1e6 AND extract(epoch FROM clock_timestamp()) * 1e6 THEN
+    RAISE serialization_failure USING MESSAGE = 'a member was erased during this transaction: run it again';
+  END IF;
+  SELECT member_column INTO col FROM pmesh.tables WHERE rel = target;
+  IF col IS NULL THEN
+    PERFORM pmesh.note_arrival(target);
+  ELSIF NOT EXISTS (SELECT FROM pmesh.erased) THEN
+    RETURN NULL;
+  ELSIF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = col::name) THEN
+    RETURN col;
+  ELSE
+    PERFORM pmesh.note_arrival(target);
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.look_up(part regclass, col text, given anyelement) RETURNS text
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  id text;
+  key int8;
+BEGIN
+  EXECUTE format('SELECT concat(($1).%I)', col) INTO id USING given;
+  key := coalesce(pmesh.exact_member(rtrim(id)), pmesh.member(rtrim(id)));
+  PERFORM pmesh.note_arrival(pmesh.root(part), pmesh.keeps_snapshot()) FROM pmesh.erased WHERE member = key;
+  RETURN NULL;
+END $$;
+
+-- Adds to the list. With columns for the tables, the keys are all that this edition has.
+CREATE OR REPLACE FUNCTION pmesh.list_erased(keys int8[], as_of int8, ids int[], cols text[]) RETURNS void
+LANGUAGE sql AS $$
+  INSERT INTO pmesh.erased AS e SELECT DISTINCT unnest(keys), as_of
+  ON CONFLICT (member) DO UPDATE SET edition = as_of WHERE e.edition < as_of;
+  DELETE FROM pmesh.erased WHERE cols <> '{}' AND edition < as_of;
+  UPDATE pmesh.tables t SET member_column = col, listed_late = false FROM unnest(ids, cols) given (id, col)
+  WHERE t.id = given.id AND col IS NOT NULL AND (listed_late OR member_column IS DISTINCT FROM col) $$;
+
+-- Waits for the inserts that went by the earlier list. One transaction for all tables could deadlock with them.
+CREATE OR REPLACE FUNCTION pmesh.await_inserts(table_id int, before_sweep boolean) RETURNS void LANGUAGE sql AS $$
+  SELECT pg_advisory_xact_lock(hashtext('pmesh.erased'), rel::oid::int) FROM pmesh.tables WHERE id = table_id;
+  SELECT setval('pmesh.last_erasure', (extract(epoch FROM clock_timestamp()) * 1e6)::int8);
+  WITH arrived AS (DELETE FROM pmesh.arrivals WHERE before_sweep AND tbl = table_id RETURNING tbl)
+  UPDATE pmesh.tables SET swept = gen_random_uuid() WHERE id IN (TABLE arrived) $$;
+
+-- A guard completes the list before it names a table's column.
+CREATE OR REPLACE FUNCTION pmesh.add_erased(keys int8[], as_of int8) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  INSERT INTO pmesh.erased SELECT key, as_of FROM unnest(keys) key
+  WHERE NOT EXISTS (SELECT FROM pmesh.erased WHERE member = key) ORDER BY key ON CONFLICT DO NOTHING $$;
+
+-- A guard's word that it uses a table under subjects, late if anybody has been erased.
+-- Gives whether each later arrival will change the stamp.
+CREATE OR REPLACE FUNCTION pmesh.rely_on(table_id int, col text, late boolean) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pmesh.tables SET member_column = col, listed_late = late WHERE id IN (
+    SELECT id FROM pmesh.tables WHERE id = table_id AND CASE
+      WHEN id <> table_id OR member_column = col THEN false
+      WHEN late THEN pg_try_advisory_xact_lock(hashtext('pmesh.erased'), rel::oid::int)
+      ELSE true END
+    FOR NO KEY UPDATE SKIP LOCKED);
+  RETURN EXISTS (SELECT FROM pmesh.tables WHERE id = table_id AND member_column = col);
+END $$;
+
 -- Each return of rows has a value of its own, so that no sweep which began before it counts.
 CREATE OR REPLACE FUNCTION pmesh.owe_sweep(target regclass) RETURNS void LANGUAGE sql AS $$
   UPDATE pmesh.tables SET swept = gen_random_uuid() WHERE rel = target $$;
 
 CREATE OR REPLACE FUNCTION pmesh.unswept() RETURNS TABLE (id int, swept text) LANGUAGE sql STABLE AS $$
   SELECT id, swept FROM pmesh.tables
-  WHERE split_part(swept, ' ', 1) <> (SELECT split_part(pmesh.here(), ' ', 1)) $$;
+  WHERE id IN (SELECT tbl FROM pmesh.arrivals) OR split_part(swept, ' ', 1) <> (SELECT split_part(pmesh.here(), ' ', 1)) $$;
 
 CREATE OR REPLACE FUNCTION pmesh.note_sweeps(owed text[], patient boolean) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  DELETE FROM pmesh.arrivals WHERE NOT patient AND NOT EXISTS (SELECT FROM pmesh.erased);
   UPDATE pmesh.tables SET swept = (SELECT pmesh.here())
   WHERE id || ' ' || swept = ANY (owed) AND (patient OR id IN (
     SELECT id FROM pmesh.tables WHERE id || ' ' || swept = ANY (owed) FOR NO KEY UPDATE SKIP LOCKED)) $$;

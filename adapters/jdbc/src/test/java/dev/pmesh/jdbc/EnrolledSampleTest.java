@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
  * tombstone. In format 2 one of a member's likes has a tombstone with religion. The sample of
  * release 0.2 also has a renamed column, an operator's copy of that, and a view. So have those of
- * formats 3 and 4, but for the copy.
+ * formats 3 to 5, but for the copy.
  */
 class EnrolledSampleTest extends OnDatabase {
   private static final String OBJECTS =
@@ -145,6 +145,14 @@ class EnrolledSampleTest extends OnDatabase {
         .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2-of-0.2", "5"})
+  void aDatabaseCanBeCheckedBeforeItsMigration(String format) throws Exception {
+    restore(format);
+    var check = new ShardCheck(server.plain(database, Role.OPERATOR, "ops"), site.mesh.registry());
+    assertThat(check.problems()).singleElement().asString().contains("pmesh sql vouch");
+  }
+
   @Test
   void formerNamesAndTheSourcesThatACopyBroughtOutlastTheMigration() throws Exception {
     restore("2-of-0.2");
@@ -159,7 +167,7 @@ class EnrolledSampleTest extends OnDatabase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3", "4"})
+  @ValueSource(strings = {"3", "4", "5"})
   void aDatabaseInALaterFormatKeepsItsLabelsAndEndsLikeANewOne(String format) throws Exception {
     restore(format);
     site.mesh.apply(Site.POLICY + "  members.belief: []\n");

@@ -95,6 +95,23 @@ class OwnersRecoveryTest extends Recovery {
     assertThat(site.ask("ads", city.replace("city", "name")).rows()).containsExactly("Ann");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--verbose", "-tmembers"})
+  void aDumpRightAfterARefillDoesNotHideIt(String part) throws Exception {
+    String city = "SELECT city FROM members WHERE id = 1";
+    start(false);
+    asOwner(
+        "psql",
+        "-cALTER TABLE members ALTER name TYPE varchar",
+        "-cSET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE members ALTER city TYPE text USING faith");
+    asOwner("pg_dump", "--enable-row-security", "-Fc", part, "-f" + backup);
+    asOwner("pg_restore", "--clean", "--if-exists", "-e", "" + backup);
+    site.create("SELECT");
+
+    OnDatabase.assertFails("55000", () -> site.ask("ads", city));
+    assertThat(site.ask("ads", city.replace("city", "name")).rows()).containsExactly("Ann");
+  }
+
   private void asOwner(String program, String... arguments) throws Exception {
     List<String> command =
         new ArrayList<>(

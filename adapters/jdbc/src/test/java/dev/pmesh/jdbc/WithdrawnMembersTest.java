@@ -2,10 +2,12 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.internal.guard.RelayedRows;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Members;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consent in SQL. Ann, who is member 1, has withdrawn from ads. */
@@ -255,6 +258,46 @@ class WithdrawnMembersTest extends OnDatabase {
   }
 
   @Test
+  void aCopyOutlastsAWithdrawalOnlyIfItsOwnersCallItAggregates() throws SQLException {
+    site.write("CREATE TABLE ads_names AS SELECT name FROM members");
+    site.write("CREATE TABLE ads_total AS SELECT count(*) FROM members");
+    site.mesh.apply(POLICY.replace("subjects: {", "subjects: {ads_total: aggregates, "));
+    assertRows("TABLE ads_names ORDER BY 1", "Bo", "Cy");
+    site.mesh.withdraw(3, "ads");
+    assertBlocked(() -> site.ask("ads", "TABLE ads_names"));
+    assertRows("TABLE ads_total", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT name FROM members | false",
+        "SELECT name FROM members WHERE name = 'Cy' | false",
+        "SELECT name FROM members WHERE name = 'Bo' | true",
+        "SELECT DISTINCT name FROM members | false",
+        "SELECT max(name) FROM members | false",
+        "SELECT name, count(*) FROM members GROUP BY 1 | false",
+        "INSERT INTO t_log SELECT name FROM members RETURNING name | false",
+        "SELECT count(*) FROM members | true"
+      })
+  void whatWasReadGoesOnAfterHerWithdrawalOnlyIfItIsATotalOrOfOthers(String query, boolean goesOn)
+      throws SQLException {
+    site.admin("INSERT INTO members (id, name) SELECT n, 'A' FROM generate_series(4, 12) n");
+    site.create("CREATE TABLE t_log (name text)");
+    site.mesh.apply(POLICY.replace("subjects: {", "subjects: {t_log: none, "));
+    Gate gate = site.mesh.enforcer("ads").gate();
+    Connection ads = site.connection("ads");
+    try (Scope zone = site.enter("ads")) {
+      assertThat(Site.run(ads, query)).isNotEmpty();
+      assertThat(gate.trySend(gate.zone(), gate.self())).isNull();
+      site.mesh.withdraw(3, "ads");
+      assertThat(gate.trySend(gate.zone(), gate.self()) == null).isEqualTo(goesOn);
+      assertThat(Site.run(ads, NAMES)).hasSize(10);
+    }
+  }
+
+  @Test
   void erasureRemovesHerRowsAndTombstonesAndCanBeRepeated() throws SQLException {
     site.write("DELETE FROM members WHERE id = 3", "religion");
     site.write("UPDATE t_likes SET liked = 3 WHERE id = 10", "religion");
@@ -285,6 +328,12 @@ class WithdrawnMembersTest extends OnDatabase {
             "07",
             "000",
             "7.0",
+            "7.000",
+            "+00.0",
+            "0".repeat(21),
+            "0".repeat(22),
+            "+0999999999999999.00",
+            "01000000000000000",
             "7.5",
             "+7",
             "-07",
@@ -308,9 +357,110 @@ class WithdrawnMembersTest extends OnDatabase {
             " 7",
             "{7}",
             "")) {
-      assertThat(site.admin("SELECT pmesh.member('" + id + "'::text)"))
+      assertThat(site.admin("SELECT pmesh.exact_member('" + id + "'::text)"))
           .as(id)
           .containsExactly(Members.isId(id) ? "" + Members.key(id) : "null");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"declared", "open", "enrolled again"})
+  void rowsWithNoLabelCloseTheirTableOnlyIfTheyBringHerBack(String way) throws SQLException {
+    String likes = "SELECT id FROM t_likes ORDER BY 1";
+    assertThat(site.ask("matcher", likes).rows()).containsExactly("10", "20");
+    site.mesh.erase(2);
+    try (Connection operator = site.operator();
+        Connection loader = site.operator()) {
+      Policy inForce = site.mesh.enforcer("app").gate().policy();
+      new Erasure(operator, inForce).erase("2", "ops", record -> {});
+      site.admin("ALTER TABLE t_likes DROP CONSTRAINT t_likes_member_fkey");
+      if (way.equals("open")) {
+        site.admin("SELECT pmesh.reopen('t_likes')");
+      } else {
+        Site.declarePublic(loader);
+      }
+      Site.run(loader, "INSERT INTO t_likes (id, member) VALUES (30, 3)");
+      assertThat(site.ask("matcher", likes).rows()).containsExactly("10", "30");
+
+      if (way.equals("enrolled again")) {
+        site.create(
+            "DROP TABLE t_likes; CREATE TABLE t_likes (id, member) AS VALUES (10, 1), (20, 2), (30, 3)");
+      } else {
+        Site.run(loader, "INSERT INTO t_likes (id, member) VALUES (20, 2)");
+      }
+      assertFails("55000", () -> site.ask("matcher", likes));
+      assertRows(NAMES, "Cy");
+      new Erasure(operator, inForce).repeat("ops", record -> {});
+    }
+    assertThat(site.ask("matcher", likes).rows()).containsExactly("10", "30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTableListedAfterAnErasureIsClosedOnlyByHerRows(boolean erasedHere) throws SQLException {
+    String late = "SELECT id FROM t_late";
+    site.mesh.erase(9);
+    try (Connection operator = site.operator();
+        Connection loader = site.operator()) {
+      if (erasedHere) {
+        new Erasure(operator, site.mesh.policy()).erase("9", "ops", record -> {});
+      }
+      site.create("CREATE TABLE t_late (id int PRIMARY KEY)");
+      site.mesh.apply(
+          POLICY.replace("subjects: {", "subjects: {t_late: id, ") + "  t_late: [clicks]\n");
+      assertRows(late);
+      Site.declarePublic(loader);
+      Site.run(loader, "INSERT INTO t_late (id) VALUES (3)");
+      assertRows(late, "3");
+      Site.run(loader, "INSERT INTO t_late (id) VALUES (9)");
+      assertFails("55000", () -> site.ask("matcher", late));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"001234567890123456", "-07", "77.000"})
+  void aPaddedIdWithNoKeyOfItsOwnCanWithdrawAndBeErased(String hers) throws SQLException {
+    String plain = Members.plain(hers);
+    String ids = "SELECT id FROM t_texts";
+    String insert = "INSERT INTO t_texts (id) VALUES ('" + hers + "')";
+    site.create(
+        "CREATE TABLE t_texts (id text PRIMARY KEY); " + insert + ", ('" + plain + "'), ('8')");
+    site.mesh.apply(
+        POLICY.replace("subjects: {", "subjects: {t_texts: id, ") + "  t_texts: [clicks]\n");
+    site.mesh.withdraw(hers, "ads");
+    assertRows(ids, "8");
+    site.mesh.erase(hers);
+    try (Connection operator = site.operator();
+        Connection loader = site.operator()) {
+      Erasure erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
+      assertThat(erasure.lookalikes(hers)).containsExactly(plain);
+      assertThat(erasure.erase(hers, "ops", record -> {})).isEqualTo(Map.of("t_texts", 1L));
+      Site.declarePublic(loader);
+      for (int edition = 0; edition < 2; edition++) {
+        Site.run(loader, insert);
+        assertFails("55000", () -> site.ask("matcher", ids));
+        site.mesh.withdraw(100 + edition, "ads");
+        erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
+        assertThat(erasure.repeat("ops", record -> {})).isEqualTo(Map.of("t_texts", 1L));
+      }
+    }
+    assertThat(site.admin(ids)).containsOnly(plain, "8");
+    assertRows(ids, "8");
+  }
+
+  @Test
+  void aLoadWhoseSnapshotIsOlderThanAnErasureMustRunAgain() throws SQLException {
+    String load = "INSERT INTO members (id, name) VALUES (9, 'Ida')";
+    try (Connection operator = site.operator();
+        Connection loader = site.operator()) {
+      Site.declarePublic(loader);
+      loader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      loader.setAutoCommit(false);
+      Site.run(loader, "SELECT 1");
+      new Erasure(operator, site.mesh.policy()).erase("9", "ops", record -> {});
+      assertFails("40001", () -> Site.run(loader, load));
+      loader.rollback();
+      assertThat(Site.run(loader, load)).containsExactly("1");
     }
   }
 
@@ -346,6 +496,29 @@ class WithdrawnMembersTest extends OnDatabase {
     }
     assertThat(site.admin("SELECT id FROM t_texts UNION ALL SELECT id::text FROM t_chars"))
         .containsExactly("+1.00", "010", "+1.00", "010");
+  }
+
+  @Test
+  void aGrantCountsOnlyForTheIdAsItIsWritten() throws SQLException {
+    site.create(
+        "CREATE TABLE t_texts (id text PRIMARY KEY); INSERT INTO t_texts VALUES ('007'), ('08'), ('7')");
+    String policy =
+        POLICY.replace("subjects: {", "subjects: {t_texts: id, ") + "  t_texts: [clicks]\n";
+    String ids = "SELECT id FROM t_texts ORDER BY 1";
+    String listed = "SELECT DISTINCT id FROM t_texts WHERE id IN ('007', '08') ORDER BY 1";
+    site.mesh.apply(policy);
+    site.mesh.withdraw("007", "ads");
+    site.mesh.grant(7, "ads");
+    assertRows(ids, "08");
+    assertRows(listed, "08");
+    site.mesh.grant("007", "ads");
+    assertRows(ids, "007", "08", "7");
+
+    site.mesh.grant(8, "ads");
+    site.mesh.apply(policy.replace("opt_out}", "opt_in}"));
+    assertRows(ids, "007", "7");
+    assertRows(listed, "007");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_texts WHERE id = '08'"));
   }
 
   private void assertRows(String query, String... rows) throws SQLException {

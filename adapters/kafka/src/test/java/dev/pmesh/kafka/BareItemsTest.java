@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.internal.carry.Turn;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.internal.call.Attempt;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,9 +173,20 @@ class BareItemsTest extends TasksScenario {
     Runnable borrows =
         () -> {
           byte[] buffer = buffers.poll();
-          buffers.add(buffer == null ? new byte[1] : buffer);
+          if (buffer == null) {
+            Zones.detach(() -> buffers.add(new byte[1]));
+          } else {
+            buffers.add(buffer);
+          }
         };
     assertThat(List.of(callThat(borrows), callThat(borrows))).allMatch(Attempt::isConfirmed);
+    Runnable borrowsAll =
+        () -> {
+          List<byte[]> all = new ArrayList<>();
+          buffers.drainTo(all);
+          buffers.addAll(all);
+        };
+    assertThat(callThat(borrowsAll).isConfirmed()).isTrue();
     assertThat(callThat(() -> Zones.detach(() -> queue.add("a"))).isConfirmed()).isTrue();
     assertThat(list.poll()).isEqualTo("a");
     assertThat(callThat(() -> list.add("b")).isConfirmed()).as("it has a taker").isFalse();
@@ -244,17 +254,40 @@ class BareItemsTest extends TasksScenario {
     }
   }
 
-  /** It makes the same calls as one that finds its pool empty, and leaves a new buffer there. */
-  @Test
-  void aHandlerThatPollsItsEmptyQueueBeforeItAddsToIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewItemIsAwaitedThoughItsHandlerHasPolledTheQueue(boolean findsAnOldItem) {
+    if (findsAnOldItem) {
+      queue.add("nobody's work");
+    }
     Attempt call =
         callThat(
             () -> {
-              assertThat(queue.poll()).isNull();
+              queue.poll();
               queue.add("a");
             });
-    assertThat(queue).containsExactly("a");
-    ExpectedFailure.of("kafka-work-unseen", () -> assertThat(call.isConfirmed()).isFalse());
+    assertThat(call.isConfirmed()).isFalse();
+    try (Scope job = zone("worker")) {
+      seen.add(queue.remove());
+    }
+    assertThat(call.isConfirmed()).isTrue();
+  }
+
+  @Test
+  void soIsWhatASecondHandlerMakesOfItAndAddsToAQueueThatItHasPolled() {
+    var next = new LinkedBlockingQueue<String>();
+    Attempt first = callThat(() -> queue.add("a"));
+    Attempt second =
+        callThat(
+            () -> {
+              next.poll();
+              next.add(queue.remove() + "b");
+            });
+    assertThat(List.of(first, second)).noneMatch(Attempt::isConfirmed);
+    try (Scope job = zone("worker")) {
+      seen.add(next.remove());
+    }
+    assertThat(List.of(first, second)).allMatch(Attempt::isConfirmed);
   }
 
   @Test

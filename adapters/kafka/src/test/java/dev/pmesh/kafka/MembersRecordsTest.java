@@ -4,15 +4,22 @@ import static dev.pmesh.kafka.SharedBroker.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Topics that name the member of each record. */
 class MembersRecordsTest extends KafkaScenario {
@@ -62,6 +69,38 @@ class MembersRecordsTest extends KafkaScenario {
 
     expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
     assertThat(blocked).extracting(BlockedRecord::offset).containsOnly(7L);
+  }
+
+  /** An enforcer goes by new choices a moment before it holds their edition. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void aWithdrawalThatArrivesAtTheLastCheckIsReportedWithItsOffset(int batchSize) {
+    nameMembersBy("key");
+    emitThirty();
+    Gate gate = mesh.enforcer("ads").gate();
+    Deserializer<String> values =
+        (topic, bytes) -> {
+          String value = new String(bytes, UTF_8);
+          if (value.equals("7")) {
+            Policy held = gate.policy();
+            held.inForce(
+                held.edition() + 1, held.choices().with(List.of(Choice.withdraw("7", "ads"))));
+          }
+          return value;
+        };
+    List<BlockedRecord> blocked = new CopyOnWriteArrayList<>();
+    closing(
+        kafka("ads")
+            .consumer(group("ads", events), READ, values)
+            .topics(events)
+            .settings(QUICK)
+            .onBlocked(blocked::add)
+            .startBatches(batchSize, Duration.ZERO, batch -> seen.addAll(values(batch))));
+
+    expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
+    until(() -> !blocked.isEmpty());
+    assertThat(blocked).extracting(BlockedRecord::offset).containsExactly(7L);
+    assertThat(mesh.audit()).extracting(AuditEvent::reference).containsOnly(events + "-0@7");
   }
 
   @Test

@@ -35,7 +35,7 @@ final class Text {
       Pattern.compile("(?i)\\b(NOTHING|WHERE|SELECT)\\b");
 
   private final @Nullable NativeQuery query;
-  private final boolean append;
+  private final boolean mayShare;
   private final Map<List<String>, String> byTypes = new ConcurrentHashMap<>();
 
   /** Goes around the statement. */
@@ -50,10 +50,11 @@ final class Text {
 
   private Text(String sql) {
     this.query = parse(sql);
-    this.append =
-        query != null
-            && query.command.getType() == SqlCommandType.INSERT
-            && !MAY_SKIP_ITS_ROW.matcher(sql).find();
+    SqlCommandType type = query == null ? SqlCommandType.BLANK : query.command.getType();
+    // A function may leave something behind in its transaction.
+    this.mayShare =
+        (type == SqlCommandType.INSERT && !MAY_SKIP_ITS_ROW.matcher(sql).find())
+            || (type == SqlCommandType.SELECT && !sql.contains("("));
   }
 
   /** The texts that go to one database. */
@@ -93,8 +94,9 @@ final class Text {
     lockWaitsInARow = 0;
   }
 
-  boolean isAppend() {
-    return append;
+  /** Whether its runs may share a transaction, where no guard says so. */
+  boolean mayShare() {
+    return mayShare;
   }
 
   boolean isSelect() {

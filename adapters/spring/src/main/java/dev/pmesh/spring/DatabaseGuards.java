@@ -14,6 +14,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean
 import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
 import org.springframework.core.env.Environment;
 
 /** Makes the application's data source a pool over the guard, and lets its migrations run. */
@@ -24,6 +25,7 @@ import org.springframework.core.env.Environment;
     })
 @ConditionalOnClass(name = "org.springframework.jdbc.core.JdbcTemplate")
 @ConditionalOnMissingBean(DataSource.class)
+@Conditional(Guarded.class)
 public final class DatabaseGuards {
   private static final String OWN_BEAN = "declare a DataSource bean over a GuardedDataSource";
   private static final List<String> ADDRESSES =

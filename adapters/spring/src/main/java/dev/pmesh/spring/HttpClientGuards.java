@@ -21,6 +21,7 @@ import org.springframework.boot.http.client.reactive.ClientHttpConnectorBuilder;
 import org.springframework.boot.ssl.SslBundles;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
 import org.springframework.http.client.AbstractClientHttpRequestFactoryWrapper;
@@ -38,6 +39,7 @@ import reactor.core.publisher.Mono;
 /** Puts the guarded client under Boot's builders of HTTP clients, and under template beans. */
 @AutoConfiguration(
     beforeName = {HttpClientGuards.BOOTS_FACTORIES, HttpClientGuards.BOOTS_CONNECTORS})
+@Conditional(Guarded.class)
 public final class HttpClientGuards {
   static final String BOOTS_FACTORIES =
       "org.springframework.boot.http.client.autoconfigure.imperative.ImperativeHttpClientAutoConfiguration";

@@ -10,6 +10,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
 import org.springframework.core.env.Environment;
 import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
 import org.springframework.kafka.core.ConsumerFactory;
@@ -23,6 +24,7 @@ import org.springframework.kafka.core.KafkaTemplate;
       "org.springframework.boot.kafka.autoconfigure.KafkaAutoConfiguration"
     })
 @ConditionalOnClass(KafkaTemplate.class)
+@Conditional(Guarded.class)
 public final class KafkaGuards {
 
   @Bean

@@ -17,6 +17,8 @@ import org.springframework.boot.SpringBootConfiguration;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
+import org.springframework.context.annotation.DependsOn;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.env.Environment;
 import org.springframework.scheduling.annotation.ScheduledAnnotationBeanPostProcessor;
@@ -24,6 +26,7 @@ import org.springframework.util.ClassUtils;
 
 /** Joins the mesh. From then on the agent guards threads, caches, logs, files and sockets. */
 @AutoConfiguration
+@Conditional(Guarded.class)
 public final class MeshAutoConfiguration {
 
   @Bean
@@ -37,8 +40,15 @@ public final class MeshAutoConfiguration {
         application(beans));
   }
 
+  @Bean
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  static RefusalLog pmeshRefusalLog() {
+    return new RefusalLog();
+  }
+
   /** The enforcer starts before the application's beans, which may open connections or threads. */
   @Bean
+  @DependsOn("pmeshRefusalLog")
   static BeanPostProcessor pmeshEnforcerFirst(Enforcer enforcer) {
     return new BeanPostProcessor() {
       /** A label that one bean's start has left on the thread is not that of the next bean. */

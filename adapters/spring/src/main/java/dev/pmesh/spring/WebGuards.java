@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshFilter;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
 import java.util.EnumSet;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.factory.DisposableBean;
@@ -18,6 +19,7 @@ import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.core.Ordered;
@@ -26,6 +28,7 @@ import org.springframework.core.env.Environment;
 
 /** Serves with the service's certificate, and runs each request in its zone. */
 @AutoConfiguration
+@Conditional(Guarded.class)
 public final class WebGuards {
 
   @Configuration(proxyBeanMethods = false)
@@ -34,18 +37,27 @@ public final class WebGuards {
     @Bean
     FilterRegistrationBean<MeshFilter> pmeshFilter(Enforcer enforcer, Environment environment) {
       String edge = Settings.of(environment).edge();
-      var registration =
-          new First(edge == null ? new MeshFilter(enforcer) : MeshFilter.atEdge(enforcer, edge));
-      registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
-      registration.setDispatcherTypes(EnumSet.allOf(DispatcherType.class));
-      return registration;
+      return new First<>(
+          edge == null ? new MeshFilter(enforcer) : MeshFilter.atEdge(enforcer, edge), 0);
+    }
+
+    @Bean
+    FilterRegistrationBean<RouteSources> pmeshRouteSources(Enforcer enforcer) {
+      return new First<>(new RouteSources(enforcer), 1);
+    }
+
+    @Bean
+    FilterRegistrationBean<RefusedRequests> pmeshRefusedRequests() {
+      return new First<>(new RefusedRequests(), 2);
     }
 
     /** Spring sorts this before the application's own, even those of the highest precedence. */
-    private static final class First extends FilterRegistrationBean<MeshFilter>
+    private static final class First<F extends Filter> extends FilterRegistrationBean<F>
         implements PriorityOrdered {
-      First(MeshFilter filter) {
+      First(F filter, int place) {
         super(filter);
+        setOrder(Ordered.HIGHEST_PRECEDENCE + place);
+        setDispatcherTypes(EnumSet.allOf(DispatcherType.class));
       }
     }
 

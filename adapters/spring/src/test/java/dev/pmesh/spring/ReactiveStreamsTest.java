@@ -2,12 +2,14 @@ package dev.pmesh.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
@@ -20,11 +22,19 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.test.system.CapturedOutput;
+import org.springframework.boot.test.system.OutputCaptureExtension;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -33,15 +43,28 @@ import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 import reactor.core.publisher.Flux;
 
-/** Events that come after Spring has attached its handler, so that no race decides who sends. */
+/** What a controller answers, at once or as a stream. */
 class ReactiveStreamsTest {
   private static final String LATER = "later";
-  @AutoClose private static final TestMesh mesh = TestMesh.start(Policies.DATING);
+
+  @AutoClose
+  private static final TestMesh mesh =
+      TestMesh.start(
+          Policies.DATING
+              +
+"""
+  "route:GET /members/{id}/faith": [religion]
+  "route:PUT /members/{id}/city": [religion]
+  "route:/slip/{id/faith": [religion]
+""");
+
+  private static final Map<Integer, Boolean> othersHadAZone = new ConcurrentHashMap<>();
   @AutoClose private static ConfigurableApplicationContext app;
 
   @EnableAutoConfiguration
   @RestController
   static class Events {
+    /** Emits after Spring has attached its handler, so that no race decides who sends. */
     @Bean
     Filter afterTheController() {
       return (request, response, chain) -> {
@@ -56,6 +79,45 @@ class ReactiveStreamsTest {
     @GetMapping(path = "/flux", produces = "text/event-stream")
     Flux<String> flux(@RequestParam("about") String about, ServletRequest request) {
       return Flux.create(sink -> later(request, about, () -> sink.next("news").complete()));
+    }
+
+    @GetMapping({"/members/{id}/{field}", "/slip/{id}/{field}"})
+    String member() {
+      return "news";
+    }
+
+    @GetMapping(path = "/reading", produces = "application/x-ndjson")
+    Flux<Integer> reading() {
+      Label faith = mesh.label("religion");
+      return Flux.range(1001, 4)
+          .doOnNext(row -> Zone.current().join(row == 1003 ? faith : Label.PUBLIC, "a test"));
+    }
+
+    @GetMapping(path = "/ticks", produces = "text/event-stream")
+    Flux<String> ticks(@RequestParam("about") String about) {
+      Label label = about.equals("faith") ? mesh.label("religion") : Label.PUBLIC;
+      var latest = new CompletableFuture<String>();
+      try (Scope another = Zone.current().gate().open(label, "a test", null).bind()) {
+        latest.complete("news");
+      }
+      return Flux.interval(Duration.ofMillis(1))
+          .onBackpressureDrop()
+          .take(3)
+          .map(tick -> latest.join());
+    }
+
+    @GetMapping(path = "/shared", produces = "application/x-ndjson")
+    Flux<Integer> shared() {
+      Flux<Integer> shared = Flux.range(1, 3).publish().autoConnect(2);
+      shared.subscribe(item -> othersHadAZone.put(item, Zone.find().isPresent()));
+      return shared;
+    }
+
+    @GetMapping("/refused")
+    String refused() throws IOException {
+      throw new IOException(
+          "cannot send to the issuer",
+          new RefusedException(RefusedException.Reason.UNTRACEABLE, "list it"));
     }
 
     @GetMapping("/emitter")
@@ -107,8 +169,52 @@ class ReactiveStreamsTest {
   @Test
   void aFluxStreams() throws InterruptedException {
     assertThat(get("ads", "/flux?about=faith")).doesNotContain("news");
-    String open = get("ads", "/flux?about=weather");
-    ExpectedFailure.of("spring-flux-stream-refused", () -> assertThat(open).contains("news"));
+    assertThat(get("ads", "/flux?about=weather")).isEqualTo("data: news\n\n");
+    assertThat(get("ranker", "/flux?about=faith")).isEqualTo("data: news\n\n");
+  }
+
+  @Test
+  void aFluxReadsAsItGoesAndStopsAtTheFirstForbiddenEvent() throws InterruptedException {
+    assertThat(get("ranker", "/reading")).isEqualTo("1001\n1002\n1003\n1004\n");
+    assertThat(get("ads", "/reading")).doesNotContain("1003\n").contains("Exception");
+  }
+
+  @Test
+  void anEventFromATimerHasTheLabelOfWhatThatRead() throws InterruptedException {
+    assertThat(get("ads", "/ticks?about=weather")).isEqualTo("data: news\n\n".repeat(3));
+    assertThat(get("ranker", "/ticks?about=faith")).isEqualTo("data: news\n\n".repeat(3));
+    assertThat(get("ads", "/ticks?about=faith")).doesNotContain("news");
+  }
+
+  @Test
+  void anotherSubscriberOfASharedFluxDoesNotGetTheRequestsZone() throws InterruptedException {
+    assertThat(get("ads", "/shared")).isEqualTo("1\n2\n3\n");
+    assertThat(othersHadAZone).containsEntry(3, false);
+  }
+
+  @Test
+  void aRouteHasItsOwnSource() throws InterruptedException {
+    assertThat(get("ads", "/members/7/city")).isEqualTo("news");
+    assertThat(get("ranker", "/members/7/faith")).isEqualTo("news");
+    for (String path : List.of("/members/7/faith", "/members/7/f%61ith;a=b", "/slip/7/city")) {
+      assertThat(get("ads", path)).contains("blocked by policy");
+    }
+  }
+
+  @Test
+  @ExtendWith(OutputCaptureExtension.class)
+  void aSwallowedRefusalReachesTheLog(CapturedOutput log) {
+    assertThatThrownBy(Zone::current).isInstanceOf(RefusedException.class);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> log.getAll().contains("route:unzoned [count"));
+  }
+
+  @Test
+  @ExtendWith(OutputCaptureExtension.class)
+  void aRefusedRequestLogsWhatItTried(CapturedOutput log) throws InterruptedException {
+    assertThat(get("ads", "/refused")).contains("cannot be traced");
+    assertThat(log).contains("cannot send to the issuer");
   }
 
   /** All that arrived, and then the failure if there was one. */

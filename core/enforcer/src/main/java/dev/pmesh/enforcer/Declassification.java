@@ -26,8 +26,10 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
   /** The policy may have changed while the record was written. The stricter result stands. */
   private CompletableFuture<Zone> release(Label recorded, Declassifier declassifier) {
     Label lowered = recorded.join(declassifier.apply(label));
-    if (gate.lastPolicy().consent().isUsed()) {
-      lowered = lowered.about(label.subjects()); // Unknown ones too, though no category is left.
+    var consent = gate.lastPolicy().consent();
+    if (consent.isUsed()) {
+      // Unknown ones too, though no category is left.
+      lowered = lowered.about(consent.releasedBy(name, label.subjects()));
     }
     gate.tallies().flows().count(service(), gate.target(name), label, Outcome.DECLASSIFIED);
     return CompletableFuture.completedFuture(zone.lowered(label, lowered, "declassifier " + name));

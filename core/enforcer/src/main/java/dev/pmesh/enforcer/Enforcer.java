@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
+import dev.pmesh.enforcer.internal.carry.Running;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Consent;
@@ -132,6 +133,7 @@ public final class Enforcer implements AutoCloseable {
     JavaAgent.get().start(application);
     Enforcer enforcer = new Enforcer(credentials, link, audit);
     link.start(enforcer.gate.lease());
+    Running.started(enforcer);
     return enforcer;
   }
 
@@ -251,6 +253,7 @@ public final class Enforcer implements AutoCloseable {
   @Override
   public void close() {
     if (reporting.cancel(false)) {
+      Running.closed(this);
       gate.lease().surrender().join();
       gate.tallies().report(true);
       audit.close();

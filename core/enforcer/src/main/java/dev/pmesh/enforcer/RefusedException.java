@@ -1,5 +1,7 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.enforcer.internal.carry.Refusals;
+
 /** The transfer could not be checked, so it did not happen. Retry later. */
 public final class RefusedException extends FlowException {
   private final Reason reason;
@@ -8,12 +10,14 @@ public final class RefusedException extends FlowException {
     // Only a missing zone is a bug whose place matters. The rest come in floods.
     super("refused: " + reason.text, reason == Reason.NO_ZONE);
     this.reason = reason;
+    Refusals.tell(String.valueOf(getMessage()));
   }
 
   /** A refusal with a detail, which must hold no member's data. */
   public RefusedException(Reason reason, String detail) {
     super("refused: " + reason.text + ": " + detail, true);
     this.reason = reason;
+    Refusals.tell(String.valueOf(getMessage()));
   }
 
   public Reason reason() {
@@ -24,7 +28,7 @@ public final class RefusedException extends FlowException {
   public enum Reason {
     NO_ZONE(
         "this code runs in no zone; start the work with Enforcer.enter, or hand it its request's"
-            + " zone with Zone.wrap or Zones.executor"),
+            + " zone with Zone.wrap or Zones.executor. For a library's work, give the policy the source route:scheduled, route:listener or route:unzoned"),
     NO_LEASE("the enforcer holds no lease on the policy"),
     NO_AUDIT("the audit cannot take a record"),
     STALE_POLICY("the label is newer than the policy held"),

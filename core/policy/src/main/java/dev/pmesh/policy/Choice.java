@@ -8,7 +8,7 @@ import java.util.Locale;
  *
  * @param member as {@link Members#key} gives it
  * @param purpose a key of the policy's {@code consent}; for an erasure, the id's {@link
- *     Members#form}
+ *     Members#form} if the key does not hold it
  */
 public record Choice(long member, Action action, String purpose) {
   /** What a member can decide. */
@@ -29,11 +29,12 @@ public record Choice(long member, Action action, String purpose) {
   }
 
   public static Choice withdraw(String member, String purpose) {
-    return new Choice(Members.checkedKey(member), Action.WITHDRAW, purpose);
+    return new Choice(Members.refusalKey(member), Action.WITHDRAW, purpose);
   }
 
   public static Choice erase(String member) {
-    return new Choice(Members.checkedKey(member), Action.ERASE, Members.form(member));
+    return new Choice(
+        Members.refusalKey(member), Action.ERASE, Members.isId(member) ? "" : Members.form(member));
   }
 
   /**

@@ -18,7 +18,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What each member has last said of each purpose. It is immutable, and does not depend on the
@@ -34,8 +36,15 @@ public final class Choices {
   /** Those who were ever erased. Each purpose needs a grant from them. */
   private static final String ONCE_ERASED = "once erased";
 
-  /** Those of them who have granted nothing since. The form of their ids follows. */
+  /**
+   * Those of them who have granted nothing since. A padded id with no key of its own, or from an
+   * earlier release, is filed under its number, in a set with its {@linkplain Members#form form}
+   * after this name.
+   */
   private static final String ERASED = "erased";
+
+  /** The numbers under which a padded id has ever withdrawn or been erased. */
+  private static final String PADDED = "padded";
 
   private final Map<String, MemberSet> sets;
 
@@ -43,22 +52,49 @@ public final class Choices {
     this.sets = sets;
   }
 
-  /** The members of one purpose. */
-  record Roll(boolean optIn, MemberSet granted, MemberSet withdrawn, MemberSet onceErased) {
+  /**
+   * The members of one purpose. Nothing tells whether {@code 007} and {@code 7} are one member, so
+   * the refusal of either binds both, and a grant counts only for its own.
+   */
+  record Roll(
+      boolean optIn,
+      MemberSet granted,
+      MemberSet withdrawn,
+      MemberSet onceErased,
+      MemberSet padded) {
     boolean admits(long member) {
-      return (optIn || onceErased.contains(member))
-          ? granted.contains(member)
-          : !withdrawn.contains(member);
+      long number = Members.unpadded(member);
+      return (optIn ? granted.contains(member) : !refuses(member))
+          && (number == member || !refuses(number))
+          && !(padded.contains(number) && anyPaddedRefuses(number));
     }
 
-    /** Has all who are not treated by default. */
+    private boolean refuses(long member) {
+      return onceErased.contains(member) ? !granted.contains(member) : withdrawn.contains(member);
+    }
+
+    private boolean anyPaddedRefuses(long number) {
+      return IntStream.range(0, Members.PADDINGS).anyMatch(i -> refuses(Members.padded(number, i)));
+    }
+
+    /** Changes with any choice that bears on the purpose. */
+    long digest() {
+      return MemberSet.hash(optIn ? 1 : 0, granted.digest, withdrawn.digest, onceErased.digest);
+    }
+
+    /**
+     * Has all who are not treated by default. A number stands for its padded ids if they refuse.
+     */
     LongStream candidates() {
-      return optIn ? granted.keys() : LongStream.concat(withdrawn.keys(), onceErased.keys());
+      return optIn
+          ? granted.keys()
+          : Stream.of(withdrawn, onceErased, padded).flatMapToLong(MemberSet::keys);
     }
   }
 
   Roll roll(String purpose, boolean optIn) {
-    return new Roll(optIn, set(GRANTED + purpose), set(WITHDRAWN + purpose), set(ONCE_ERASED));
+    return new Roll(
+        optIn, set(GRANTED + purpose), set(WITHDRAWN + purpose), set(ONCE_ERASED), set(PADDED));
   }
 
   private MemberSet set(String name) {
@@ -82,9 +118,23 @@ public final class Choices {
         .anyMatch(name -> name.startsWith(ERASED) && set(name).contains(member));
   }
 
-  /** The same, under this {@linkplain Members#form form} of her id. */
+  /** The same, for her id. */
   public boolean isErased(String id) {
-    return set(ERASED + Members.form(id)).contains(Members.key(id));
+    String form = Members.form(id);
+    return set(ERASED + form).contains(Members.key(form.isEmpty() ? id : Members.plain(id)))
+        || (!form.isEmpty() && Members.isId(id) && set(ERASED).contains(Members.key(id)));
+  }
+
+  /** The keys of all who are erased, in no order. */
+  public LongStream erased() {
+    return sets.keySet().stream()
+        .filter(name -> name.startsWith(ERASED))
+        .flatMapToLong(
+            name -> set(name).keys().map(key -> inForm(key, name.substring(ERASED.length()))));
+  }
+
+  private static long inForm(long key, String form) {
+    return form.isEmpty() || key < 0 ? key : Members.key(form.replace("#", String.valueOf(key)));
   }
 
   /** Whether any member was ever erased. */
@@ -114,8 +164,11 @@ public final class Choices {
         in.apply(GRANTED + choice.purpose()).put(member, grant);
         in.apply(WITHDRAWN + choice.purpose()).put(member, !grant);
       }
+      long number = Members.unpadded(member);
       if (grant) {
-        erasures.forEach(name -> in.apply(name).put(member, false));
+        erasures.forEach(name -> in.apply(name).put(name.equals(ERASED) ? member : number, false));
+      } else if (number != member) {
+        in.apply(PADDED).put(number, true);
       }
     }
     Map<String, MemberSet> next = new TreeMap<>(sets);

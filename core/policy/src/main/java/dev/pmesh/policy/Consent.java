@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -20,7 +23,10 @@ public final class Consent {
   /** The {@link #subject} of a store that holds no member's data. */
   public static final String NONE = "none";
 
-  /** The {@link #subject} of a topic whose records are each made of many members' data. */
+  /**
+   * The {@link #subject} of a store or declassifier whose items are each made of many members'
+   * data.
+   */
   public static final String AGGREGATES = "aggregates";
 
   /** How the {@link Destination#rule} of each block for consent starts. */
@@ -39,12 +45,53 @@ public final class Consent {
     final Choices choices;
     final Choices.Roll[] rolls;
 
+    /** For each purpose, a second tag that stands for these very choices. */
+    final int[] marks;
+
+    /** The screening of one who allows all purposes. */
+    private final int[] everything;
+
+    private final List<Asked> asked;
+
     private Standing(Choices choices, List<Asked> asked) {
       this.choices = choices;
       this.rolls =
           asked.stream()
               .map(each -> choices.roll(each.purpose, each.rule.optIn()))
               .toArray(Choices.Roll[]::new);
+      this.asked = asked;
+      this.marks = new int[rolls.length];
+      Set<Integer> taken = new HashSet<>(asked.stream().map(Asked::tag).toList());
+      for (int i = 0; i < marks.length; i++) {
+        marks[i] = (int) MemberSet.hash(asked.get(i).tag, rolls[i].digest());
+        while (!taken.add(marks[i])) {
+          marks[i]++;
+        }
+      }
+      this.everything = screening(any -> true);
+    }
+
+    /** The tags and marks of some purposes, by their positions. */
+    int[] screening(IntPredicate allowed) {
+      int[] tags = new int[2 * marks.length];
+      int count = 0;
+      for (int i = 0; i < marks.length; i++) {
+        if (allowed.test(i)) {
+          tags[count++] = asked.get(i).tag;
+          tags[count++] = marks[i];
+        }
+      }
+      Arrays.sort(tags, 0, count);
+      return Arrays.copyOf(tags, count);
+    }
+
+    private int[] screeningOf(long[] members) {
+      for (Choices.Roll roll : rolls) {
+        if (!admitsAll(roll, members)) {
+          return screening(i -> admitsAll(rolls[i], members));
+        }
+      }
+      return everything;
     }
   }
 
@@ -112,6 +159,13 @@ public final class Consent {
     return subject(name).filter(NONE::equals).isPresent() ? source.about(Subjects.NOBODY) : source;
   }
 
+  /** The subjects of what a declassifier releases. */
+  public Subjects releasedBy(String declassifier, Subjects before) {
+    return rules.subjects().find(declassifier).filter(it -> it.by().equals(AGGREGATES)).isPresent()
+        ? before.asAggregate()
+        : before;
+  }
+
   /** Joins a source's label to that of data from there. If the data has subjects, they stand. */
   public static Label covering(Label source, Label data) {
     Label both = data.join(source);
@@ -131,16 +185,7 @@ public final class Consent {
   }
 
   private Subjects screened(long[] members) {
-    Choices.Roll[] rolls = standing.rolls;
-    int[] tags = new int[rolls.length];
-    int count = 0;
-    for (int i = 0; i < rolls.length; i++) {
-      if (admitsAll(rolls[i], members)) {
-        tags[count++] = asked.get(i).tag;
-      }
-    }
-    return Subjects.of(
-        members, false, count == tags.length ? tags : Arrays.copyOf(tags, count), nowSeconds());
+    return Subjects.of(members, false, standing.screeningOf(members), nowSeconds());
   }
 
   static boolean admitsAll(Choices.Roll roll, long[] members) {

@@ -27,12 +27,39 @@ final class MemberSet {
   private static final long[] NO_KEYS = {0};
   private static final long[][] NO_LEAVES = filled(new long[FAN][], NO_KEYS);
 
-  static final MemberSet EMPTY = new MemberSet(filled(new long[FAN][][], NO_LEAVES));
+  static final MemberSet EMPTY = new MemberSet(filled(new long[FAN][][], NO_LEAVES), 0);
 
   private final long[][][] branches;
 
-  private MemberSet(long[][][] branches) {
+  /** A hash of the keys, however they came to be here. */
+  final long digest;
+
+  private MemberSet(long[][][] branches, long digest) {
     this.branches = branches;
+    this.digest = digest;
+  }
+
+  private MemberSet successor(long[][][] next) {
+    long sum = digest;
+    for (int branch = 0; branch < FAN; branch++) {
+      for (int i = 0; i < FAN && next[branch] != branches[branch]; i++) {
+        if (next[branch][i] != branches[branch][i]) {
+          sum += hash(next[branch][i]) - hash(branches[branch][i]);
+        }
+      }
+    }
+    return new MemberSet(next, sum);
+  }
+
+  static long hash(long... words) {
+    long hash = 0;
+    for (long word : words) {
+      hash += word + 0x9E3779B97F4A7C15L;
+      hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
+      hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
+      hash ^= hash >>> 31;
+    }
+    return hash;
   }
 
   private static <T> T[] filled(T[] array, T value) {
@@ -110,7 +137,7 @@ final class MemberSet {
           LongStream kept = keys.build().filter(key -> changes.getOrDefault(key, true));
           put(next, place, pack(kept.sorted().toArray()));
         });
-    return added.isEmpty() ? this : new MemberSet(next);
+    return added.isEmpty() ? this : successor(next);
   }
 
   private void put(long[][][] next, int place, long[] leaf) {
@@ -210,6 +237,6 @@ final class MemberSet {
       }
       put(next, (int) number - 1, leaf);
     }
-    return new MemberSet(next);
+    return successor(next);
   }
 }

@@ -12,7 +12,9 @@ import java.util.regex.Pattern;
 
 /**
  * Turns a member's id into the 64 bits that stand for it in labels and choices. An integer that is
- * not negative is its own key. Any other id has the start of its SHA-256, with the top bit set.
+ * not negative is its own key. One that is <i>padded</i>, as {@code 007} or {@code +7.0}, has a key
+ * that holds both the number and the padding. Any other id has the start of its SHA-256, with the
+ * top bit set.
  */
 public final class Members {
   private static final int MAX_LENGTH = 1024;
@@ -24,6 +26,15 @@ public final class Members {
   private static final Pattern INTEGER = Pattern.compile("([-+]?\\d{1,31})(\\.0{1,31})?");
   private static final Pattern DIGITS = Pattern.compile("[1-9]\\d*|0\\b");
 
+  private static final Pattern PADDED =
+      Pattern.compile("(\\+?)(0{0,20})(0|[1-9]\\d{0,14})(?:\\.(00?))?");
+
+  /** A padded number's key is these seven bits, seven for the padding, and the number. */
+  private static final long PADDED_MARK = 0x41L << 57;
+
+  private static final int NUMBER_BITS = 50;
+  static final int PADDINGS = 128;
+
   private Members() {}
 
   /** The same as for the number's decimal text. */
@@ -31,13 +42,28 @@ public final class Members {
     return id >= 0 ? id : hash(String.valueOf(id));
   }
 
-  /** The same for all ways to write a number or a UUID. In any other text, case matters. */
+  /** The same for all ways to write a UUID. In any other text, case matters. */
   public static long key(String id) {
     if (isNumber(id)) {
       return Long.parseLong(id);
     }
+    Matcher parts = PADDED.matcher(id);
+    if (!isUuid(id) && parts.matches()) {
+      int decimals = parts.end(4) - parts.start(4);
+      int padding = parts.group(2).length() * 6 + decimals * 2 + parts.group(1).length();
+      return padded(Long.parseLong(parts.group(3)), padding);
+    }
     String plain = plain(id);
     return isNumber(plain) ? Long.parseLong(plain) : hash(plain);
+  }
+
+  static long padded(long number, int padding) {
+    return PADDED_MARK | ((long) padding << NUMBER_BITS) | number;
+  }
+
+  /** The key of the same id without its padding. */
+  public static long unpadded(long key) {
+    return key >>> 57 == PADDED_MARK >>> 57 ? key & ((1L << NUMBER_BITS) - 1) : key;
   }
 
   /** An integer or a UUID as PostgreSQL prints it. Any other text stays as it is. */
@@ -57,11 +83,8 @@ public final class Members {
     return value.bitLength() < Long.SIZE ? value.toString() : id;
   }
 
-  /**
-   * What an id has around its number, such as {@code 00#} for {@code 007}, or else nothing. A text
-   * column may tell two members apart by that, so an erasure keeps to one form.
-   */
-  public static String form(String id) {
+  /** What an id has around its number, such as {@code 00#} for {@code 007}, or else nothing. */
+  static String form(String id) {
     return isNumber(id) || isUuid(id) || plain(id).equals(id)
         ? ""
         : DIGITS.matcher(id).replaceFirst("#");
@@ -72,8 +95,8 @@ public final class Members {
   }
 
   /**
-   * Whether a text can be an id. Binary data, JSON and padded text cannot: taken for an id, they
-   * would match no member's choice.
+   * Whether a text can be an id. Binary data, JSON and text between spaces cannot: taken for an id,
+   * they would match no member's choice. Nor can a padded number that has no key of its own.
    */
   public static boolean isId(String text) {
     if (text.isEmpty() || text.length() > MAX_LENGTH || "\"{[".indexOf(text.charAt(0)) >= 0) {
@@ -85,7 +108,8 @@ public final class Members {
         return false;
       }
     }
-    return text.strip().length() == text.length();
+    return text.strip().length() == text.length()
+        && (form(text).isEmpty() || PADDED.matcher(text).matches());
   }
 
   /**
@@ -97,9 +121,20 @@ public final class Members {
     if (!isId(id)) {
       throw new IllegalArgumentException(
           "a member's id has 1 to 1,024 characters, no control character, no space at either end,"
-              + " and no quote or bracket at its start");
+              + " and no quote or bracket at its start; a padded number is not negative, and has at most"
+              + " 15 digits, 20 zeros before them and 2 after its point");
     }
     return key(id);
+  }
+
+  /**
+   * The key under which an id withdraws or is erased. A padded number that has none of its own
+   * takes the plain one's.
+   *
+   * @throws IllegalArgumentException for any other text that is no id
+   */
+  public static long refusalKey(String id) {
+    return checkedKey(isId(id) ? id : plain(id));
   }
 
   private static boolean isNumber(String id) {

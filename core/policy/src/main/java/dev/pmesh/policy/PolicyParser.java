@@ -198,6 +198,7 @@ final class PolicyParser {
   private Rule.Subject subject(String name, Yaml value) {
     String bare = Qualifier.bare(name);
     if (Rules.entryFor(destinations, name).isEmpty()
+        && declassifiers.find(name).isEmpty()
         && Stream.concat(destinations.names().stream(), sources.names().stream())
             .map(Qualifier::bare)
             .noneMatch(known -> Names.standsFor(bare, known))) {

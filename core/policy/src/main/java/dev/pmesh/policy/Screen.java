@@ -54,7 +54,8 @@ public final class Screen {
 
   /**
    * The members who are not treated {@linkplain #admitsByDefault by default}, in order. It is the
-   * same array until the choices change, so do not write to it.
+   * same array until the choices change, so do not write to it. Among those who are turned away, a
+   * number stands for its {@linkplain Members#unpadded padded} ids too.
    */
   public long[] exceptions() {
     Consent.Standing now = consent.standing();
@@ -76,9 +77,9 @@ public final class Screen {
     return last.members;
   }
 
-  /** Those of data that has just been filtered through this screen. */
+  /** Those of an aggregate of what has just been filtered through this screen. */
   public Subjects subjects() {
-    int[] tags = Arrays.stream(needed).map(purpose -> consent.asked.get(purpose).tag()).toArray();
+    int[] tags = consent.standing().screening(purpose -> Arrays.binarySearch(needed, purpose) >= 0);
     return Subjects.of(new long[0], true, tags, Consent.nowSeconds());
   }
 
@@ -92,6 +93,9 @@ public final class Screen {
       }
       if (subjects.crowd && !subjects.isScreenedFor(asked.tag())) {
         return Consent.RULE + asked.purpose() + ": the data's members are unknown or unscreened";
+      }
+      if (subjects.named == null && !subjects.isScreenedFor(now.marks[purpose])) {
+        return Consent.RULE + asked.purpose() + ": a member has chosen since the batch was read";
       }
       if (subjects.crowd
           && Consent.nowSeconds() - subjects.sinceSeconds >= asked.rule().maxAgeSeconds()) {

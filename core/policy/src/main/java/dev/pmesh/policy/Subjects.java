@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Up to eight members are named, and each check asks what they say now. More are a <i>crowd</i>,
  * which is judged by its <i>screening</i>: the purposes that all of them allowed when their data
  * was read, and the time of the earliest such read. A join needs no policy.
+ *
+ * <p>A crowd is a <i>batch</i>, which any new choice ends, since it may hold one member's own data.
+ * Only a traced total or the policy's word makes it an <i>aggregate</i>, which no withdrawal
+ * recalls.
  */
 public final class Subjects {
   static final int MAX_NAMED = 8;
@@ -19,12 +23,12 @@ public final class Subjects {
   /** Anybody's. No purpose that needs consent admits it. */
   public static final Subjects UNKNOWN = new Subjects(null, true, new int[0], 0);
 
-  /** In order. Null once there were too many. */
+  /** In order. Null for a batch. */
   final long @Nullable [] named;
 
   final boolean crowd;
 
-  /** The {@linkplain Consent#tag tags} of the screening's purposes, in order. */
+  /** The {@linkplain Consent#tag tags} of the screening's purposes and choices, in order. */
   final int[] screened;
 
   final long sinceSeconds;
@@ -45,9 +49,24 @@ public final class Subjects {
     return new Subjects(named, many, screened, sinceSeconds);
   }
 
-  /** Whether it is a screened crowd and names nobody, so that no withdrawal recalls it. */
+  /** Whether it is a screened crowd and names nobody. */
   public boolean isCrowd() {
     return crowd && !isUnknown() && (named == null || named.length == 0);
+  }
+
+  /** Whether it names nobody and may be any one member's. More members add nothing to that. */
+  public boolean isBatch() {
+    return named == null;
+  }
+
+  /** The same, with a crowd taken for a batch. */
+  public Subjects asBatch() {
+    return crowd && named != null ? of(null, true, screened, sinceSeconds) : this;
+  }
+
+  /** The same, with a batch taken for an aggregate. That lowers them. */
+  public Subjects asAggregate() {
+    return named == null ? of(new long[0], true, screened, sinceSeconds) : this;
   }
 
   boolean isNobody() {

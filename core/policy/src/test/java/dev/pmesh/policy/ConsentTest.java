@@ -77,6 +77,26 @@ class ConsentTest {
   }
 
   @Test
+  void aGrantUndoesNothingThatWasChosenUnderAnotherPadding() {
+    for (List<String> ids :
+        List.of(List.of("7", "007"), List.of("008", "8"), List.of("09", "+9"))) {
+      String hers = ids.get(0);
+      String his = ids.get(1);
+      choose(Choice.withdraw(hers, "ads"), Choice.grant(his, "ads"), Choice.grant(his, "training"));
+      assertThat(ids).noneMatch(id -> reaches("ads", of(Members.key(id))));
+      assertThat(ids).filteredOn(id -> reaches("trainer", of(Members.key(id)))).containsOnly(his);
+      choose(Choice.erase(hers), Choice.grant(his, "ads"));
+      assertThat(ids).filteredOn(policy.consent()::isErased).containsOnly(hers);
+      choose(Choice.grant(hers, "ads"));
+      assertThat(ids).allMatch(id -> reaches("ads", of(Members.key(id))));
+    }
+    choose(new Choice(5, Choice.Action.ERASE, "00#"));
+    assertThat(List.of("5", "005")).filteredOn(policy.consent()::isErased).containsOnly("005");
+    choose(Choice.grant("005", "ads"));
+    assertThat(policy.consent().isErased("005")).isFalse();
+  }
+
+  @Test
   void unknownMembersReachNoPurposeThatNeedsConsent() {
     Label tagged = Label.PUBLIC.about(policy.consent().of(7));
     for (Label label :
@@ -89,11 +109,21 @@ class ConsentTest {
   }
 
   @Test
-  void aCrowdPassesIfAllConsentedWhenItWasReadUntilItIsTooOld() {
+  void aBatchEndsAtAWithdrawalAndAnAggregateWhenItIsTooOld() {
     long[] nine = LongStream.range(0, 9).toArray();
-    Label before = of(nine);
+    choose(Choice.withdraw("20", "ads"), Choice.withdraw("21", "ads"));
+    choose(Choice.grant("21", "ads"));
+    Label batch = of(nine);
+    choose(Choice.withdraw("3", "training"));
+    var sent = ByteBuffer.wrap(policy.choices().deltaFrom(Choices.NONE));
+    policy = policy.compiled().inForce(policy.edition(), Choices.NONE.applyDelta(sent));
+    assertThat(reaches("ads", batch)).isTrue();
     choose(Choice.withdraw("3", "ads"));
-    assertThat(reaches("ads", before)).isTrue();
+    assertThat(reaches("ads", batch)).isFalse();
+    assertThat(reaches("ads", batch.join(of(4)))).isFalse();
+    assertThat(reaches("feed", batch)).isTrue();
+    Label before = batch.about(batch.subjects().asAggregate());
+    assertThat(reaches("ads", before.join(of(4)))).isTrue();
     assertThat(reaches("ads", of(nine))).isFalse();
     assertThat(reaches("ads", before.join(of(3)))).isFalse();
 
@@ -161,7 +191,7 @@ class ConsentTest {
   void anIdHasOneKeyHoweverItIsGiven() {
     assertThat(Members.key("7")).isEqualTo(Members.key(7)).isNotEqualTo(Members.key("7.5"));
     assertThat(List.of("07", "0000000007", "7.0", "+7", "7.00"))
-        .allMatch(id -> Members.key(id) == 7);
+        .allMatch(id -> Members.unpadded(Members.key(id)) == 7);
     assertThat(Members.key("-7")).isEqualTo(Members.key(-7)).isEqualTo(Members.key("-07"));
     assertThat(Members.key("9223372036854775808")).isNegative();
     assertThat(Members.key("123E4567-E89B-12D3-A456-426614174000"))
@@ -176,7 +206,7 @@ class ConsentTest {
         Choices.NONE.with(List.of(Choice.erase("007"), Choice.erase("8"), Choice.erase("00")));
     assertThat(List.of("007", "8", "00")).allMatch(erased::isErased);
     assertThat(List.of("7", "07", "+007", "008", "0", "000")).noneMatch(erased::isErased);
-    assertThat(erased.isErased(7)).isTrue();
+    assertThat(List.of(7L, Members.key("007"))).map(erased::isErased).containsExactly(false, true);
     assertThat(erased.with(List.of(Choice.grant("007", "ads"))).isErased("007")).isFalse();
   }
 

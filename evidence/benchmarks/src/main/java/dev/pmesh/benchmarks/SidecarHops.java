@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Preconditions;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.UncaughtExceptionHandlers;
 import com.google.protobuf.StringValue;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
@@ -89,6 +90,8 @@ public final class SidecarHops {
 
   /** Takes the path of the pmesh command. */
   public static void main(String[] args) throws Exception {
+    // The servers' threads would keep the process alive after a failure.
+    Thread.currentThread().setUncaughtExceptionHandler(UncaughtExceptionHandlers.systemExit());
     // This process is the program too, whose sockets an agent would guard.
     JavaAgent.doWithout();
     SidecarHops hops = new SidecarHops(args[0]);

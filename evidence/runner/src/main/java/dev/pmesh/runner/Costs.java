@@ -19,7 +19,7 @@ record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad) {
   private static final String HEADING = "# Job, seconds, busy cores. ./test --measure writes this.";
 
   /** Shorter jobs are not listed. They mostly start a JVM. */
-  private static final Cost SHORT = new Cost(10, 2);
+  private static final Cost SHORT = new Cost(10, 1.4);
 
   /** Nodes start in bursts, so a run with faults gets this many times its mean. */
   private static final double HEADROOM = 1.25;

@@ -22,7 +22,7 @@ record ConsentApi(Mesh mesh) {
   }
 
   private void show(Exchange exchange) throws IOException {
-    long member = Members.checkedKey(exchange.required("member"));
+    long member = Members.refusalKey(exchange.required("member"));
     boolean destinations = exchange.parameter("destinations", "false").equals("true");
     exchange.json(
         OnBehalf.of(exchange.caller(), () -> mesh.admin.consent().show(member, destinations)));

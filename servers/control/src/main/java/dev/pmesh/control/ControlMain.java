@@ -22,6 +22,9 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Runs a root, a warden or both until it is stopped.")
 public class ControlMain implements Callable<Integer> {
+  /** An exit code of its own, so that a supervisor does not start the node again. */
+  private static final int REPLACED = 4;
+
   @Option(names = "--name", required = true, description = "The name in its certificate.")
   private String name;
 
@@ -143,7 +146,8 @@ public class ControlMain implements Callable<Integer> {
     started(node);
     ClassArchive.keepCurrent(() -> node.directory().isPresent());
     node.replaced().join();
-    throw new IOException("another process has taken the seat of root " + name);
+    System.err.println("another process has taken the seat of root " + name);
+    return REPLACED;
   }
 
   /** Called once the node listens. */

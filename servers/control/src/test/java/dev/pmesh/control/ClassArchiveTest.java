@@ -10,6 +10,7 @@ import dev.pmesh.local.Launch;
 import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.File;
@@ -32,11 +33,11 @@ class ClassArchiveTest {
   @Test
   void aKilledNodeStartsFromItsArchiveAndAlsoWithADamagedOneOrNone() throws IOException {
     Authority authority = Authority.open(dir.resolve("ca"));
-    authority.issue(new Identity(Role.CONTROL, "c0"), dir.resolve("c0"));
+    var root = authority.issue(new Identity(Role.CONTROL, "c0"), dir.resolve("c0"));
     var credentials = authority.issue(new Identity(Role.ADMIN, "admin"), dir.resolve("admin"));
     Path home = dir.resolve("home");
     Path archive = home.resolve("classes.jsa");
-    try (Child node = Child.start(launch(home));
+    try (Child node = Child.start(launch(home), FirstUse.handDown(root));
         var admin = new AdminClient(credentials, List.of(address), Plane.LONG)) {
       admin.apply(Policies.TIGHT);
       await().atMost(Plane.LONG.multipliedBy(3)).until(() -> Files.exists(archive));

@@ -13,6 +13,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.local.Child;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.tls.Role;
@@ -100,7 +101,11 @@ class ConsentPlaneTest extends FenceFaults {
         assertThat(verdict(enforcer, "ads")).isEqualTo(Outcome.BLOCKED);
         Policy held = enforcer.gate().lastPolicy();
         assertThat(held.consent().screenFor(List.of("ads")).exceptions())
-            .isEqualTo(LongStream.rangeClosed(7, 3_000).filter(id -> id != 8).toArray());
+            .isEqualTo(
+                LongStream.concat(
+                        LongStream.of(Members.key("03000")),
+                        LongStream.rangeClosed(7, 3_000).filter(id -> id != 8))
+                    .toArray());
         assertThat(held.consent().isErased("03000")).isTrue();
       }
       var shown =
@@ -114,7 +119,7 @@ class ConsentPlaneTest extends FenceFaults {
       restore(plane, early);
       Restores.resume(plane, Policies.LOOSE);
       plane.admin.apply(CONSENTING);
-      assertThat(consent.inForce().consent().screenFor(List.of("ads")).exceptions()).hasSize(2_993);
+      assertThat(consent.inForce().consent().screenFor(List.of("ads")).exceptions()).hasSize(2_994);
 
       assertThatNewRootsAskForTheChoices(plane);
     }

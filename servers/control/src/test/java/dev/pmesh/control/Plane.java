@@ -14,6 +14,7 @@ import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.NodeStatus;
@@ -93,7 +94,7 @@ final class Plane implements AutoCloseable {
   }
 
   void start(String name, Path folder, List<String> extra) {
-    credentials(Role.CONTROL, name);
+    Credentials own = credentials(Role.CONTROL, name);
     List<String> args = new ArrayList<>(extra);
     args.addAll(List.of("--name", name, "--dir", folder.toString(), "--roots", members(roots)));
     args.addAll(List.of("--credentials", credentialsDir(Role.CONTROL, name).toString()));
@@ -106,8 +107,8 @@ final class Plane implements AutoCloseable {
             args.addAll(List.of("--cell", cell, "--wardens", members(wardens)));
           }
         });
-    Child node = launch(name, ControlMain.class, args);
-    nodes.put(name, node);
+    Launch launch = command(name, ControlMain.class, args);
+    nodes.put(name, own(Child.start(launch, FirstUse.handDown(own))));
   }
 
   /** Starts a root that can be called, but has no way to the other roots. */
@@ -119,10 +120,12 @@ final class Plane implements AutoCloseable {
   }
 
   Child launch(String name, Class<?> main, List<String> args, String... prefix) {
+    return own(Child.start(command(name, main, args).through(List.of(prefix))));
+  }
+
+  private Launch command(String name, Class<?> main, List<String> args) {
     List<String> quickStart = List.of("-XX:TieredStopAtLevel=1");
-    Launch jvm = Jvm.launch(name, dir.resolve("logs"), 256, quickStart, main.getName(), args);
-    List<String> command = Stream.concat(Stream.of(prefix), jvm.command().stream()).toList();
-    return own(Child.start(new Launch(name, command, jvm.dir())));
+    return Jvm.launch(name, dir.resolve("logs"), 256, quickStart, main.getName(), args);
   }
 
   Child node(String name) {

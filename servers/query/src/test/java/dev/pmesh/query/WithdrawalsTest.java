@@ -2,6 +2,9 @@ package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
@@ -25,5 +28,16 @@ class WithdrawalsTest extends OnEngine {
     assertThat(psql("marketer", "SELECT count(*) FROM members")).isEqualTo("2\n");
     assertThat(psql("marketer", "SELECT name FROM members WHERE id = 2")).contains("blocked");
     assertThat(ask("matchmaker", ids)).hasSize(3);
+
+    Enforcer targeter = mesh.enforcer("targeter");
+    Gate gate = targeter.gate();
+    try (QueryClient client = QueryClient.connect(targeter, "query", addresses());
+        Scope zone = targeter.enter("job")) {
+      assertThat(client.query(ids, row -> row.getInt(1))).containsExactly(1, 3);
+      mesh.withdraw(4, "ads");
+      assertThat(gate.trySend(gate.zone(), gate.self())).isNull();
+      mesh.withdraw(3, "ads");
+      assertThat(gate.trySend(gate.zone(), gate.self())).isNotNull();
+    }
   }
 }

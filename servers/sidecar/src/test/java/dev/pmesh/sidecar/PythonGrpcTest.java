@@ -79,6 +79,15 @@ class PythonGrpcTest extends Scenario {
   }
 
   @Test
+  void aChannelMayNameThePortOfHttp() throws Exception {
+    Channel scorer = start("scorer", rig.sidecar(mesh, "scorer"));
+    assertThat(request("faith", () -> Rig.call(scorer, "matcher:80")))
+        .isEqualTo("hello [religion] [religion]");
+    assertThat(request("faith", () -> Rig.call(scorer, "ads:80")))
+        .isEqualTo("PERMISSION_DENIED [religion]");
+  }
+
+  @Test
   void aTokenInTheMetadataKeepsRequestsApart() throws Exception {
     Channel scorer = start("scorer", rig.sidecar(mesh, "scorer"));
     assertThat(request("faith", () -> Rig.call(scorer, "ads")))

@@ -285,6 +285,18 @@ class PythonHttpTest extends Scenario {
   }
 
   @Test
+  void aTunnelMayNameAnyPortAndItsClientNeedNotWait() throws Exception {
+    String script =
+        """
+        proxy.send(b'CONNECT model:8080 HTTP/1.1\\r\\n\\r\\nGET /a HTTP/1.1\\r\\nNote: n\\r\\nConnection: close\\r\\n\\r\\n')
+        print(b'/a n' in proxy.sock.makefile('rb').read())
+        """;
+    assertThat(askTheModel(script)).containsExactly("True");
+    assertThat(askTheModel("proxy.set_tunnel('ads', 8080)\nprint(get('/a'))"))
+        .containsExactly("403");
+  }
+
+  @Test
   void aMalformedRequestIsNotQuotedInTheLog() throws Exception {
     int port = start("model").uri.getPort();
     var logged = new ByteArrayOutputStream();

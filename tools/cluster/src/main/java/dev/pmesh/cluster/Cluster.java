@@ -73,7 +73,7 @@ public final class Cluster implements AutoCloseable {
     // JVMs first, so that they warm up while the databases are made.
     for (Place place : places) {
       switch (place.kind()) {
-        case CONTROL -> spawn(place, launches.control(place));
+        case CONTROL -> spawn(place, launches.control(place), launches.firstUse(place));
         case BROKER -> spawn(place, launches.broker(place));
         case DATABASE -> {}
       }
@@ -232,7 +232,12 @@ public final class Cluster implements AutoCloseable {
 
   @CanIgnoreReturnValue
   private Child spawn(Place place, Launch launch) {
-    Child child = Child.start(decorator.apply(place, launch));
+    return spawn(place, launch, Map.of());
+  }
+
+  @CanIgnoreReturnValue
+  private Child spawn(Place place, Launch launch, Map<String, String> environment) {
+    Child child = Child.start(decorator.apply(place, launch), environment);
     children.put(place, child);
     if (recording) {
       Detached.record(folder, children);

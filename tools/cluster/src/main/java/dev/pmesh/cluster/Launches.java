@@ -7,10 +7,12 @@ import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The command line of each node of a topology. */
@@ -41,6 +43,10 @@ record Launches(Topology topology, ClusterFolder folder) {
         NodeJvm.options(folder.nodeDir(node)),
         ConsoleMain.class.getName(),
         args);
+  }
+
+  Map<String, String> firstUse(Place node) {
+    return FirstUse.handDown(credentials(Role.CONTROL, node));
   }
 
   Launch broker(Place node) {

@@ -3,12 +3,10 @@ package dev.pmesh.pki;
 import com.google.common.base.Preconditions;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
-import dev.pmesh.protocol.internal.link.Original;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
-import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.SignedList;
 import io.grpc.util.CertificateUtils;
@@ -16,8 +14,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -35,8 +31,6 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -71,7 +65,6 @@ public final class Authority {
 
   private static final String CERT_FILE = "ca.pem";
   private static final String KEY_FILE = "ca-key.pem";
-  private static final String NODES_FOLDER = ".control-nodes";
   private static final int SIGNS_LISTS = 6;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -92,10 +85,7 @@ public final class Authority {
     return Files.exists(dir.resolve(CERT_FILE));
   }
 
-  /**
-   * Copies an authority into a folder that has none, or has the same one. The copy gives no proof
-   * of {@link FirstUse}.
-   */
+  /** Copies an authority into a folder that has none, or has the same one. */
   public static void copy(Path from, Path to) {
     if (!existsIn(from)) {
       throw new IllegalArgumentException("no authority in " + from);
@@ -122,7 +112,6 @@ public final class Authority {
             dir,
             () -> {
               if (!existsIn(dir)) {
-                beginListOfNodes(dir);
                 create(certFile, keyFile);
               }
             });
@@ -143,15 +132,11 @@ public final class Authority {
   }
 
   /**
-   * Lets a copy give proofs of {@link FirstUse}. The caller must know that no enforcer of this
-   * authority runs anywhere.
+   * Lets this process give proofs of {@link FirstUse}, as if it had made the authority. The caller
+   * must know that no enforcer of this authority runs anywhere.
    */
   public void vouchUnused() {
-    try {
-      beginListOfNodes(folder);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write to " + folder + ": " + e, e);
-    }
+    FirstUse.certify(name());
   }
 
   /** The same authority, whose certificates last this long and not a year. */
@@ -285,9 +270,6 @@ public final class Authority {
       PemFiles.writeCertificate(dir.resolve("ca.pem"), certificate.getEncoded());
     }
     PemFiles.writePair(dir, pair.getPrivate(), sign(draft, key));
-    if (identity.role() == Role.CONTROL && isFirstFor(identity)) {
-      new FirstUse(dir).certify(certificate.getNotBefore().toInstant().plus(BACKDATED));
-    }
   }
 
   /**
@@ -298,36 +280,6 @@ public final class Authority {
         new JcaX509ExtensionUtils()
             .createAuthorityKeyIdentifier(certificate)
             .getKeyIdentifierOctets());
-  }
-
-  private boolean isFirstFor(Identity node) throws IOException, GeneralSecurityException {
-    String name = URLEncoder.encode(node.name(), StandardCharsets.UTF_8);
-    Original list = listOfNodes(folder);
-    AtomicBoolean first = new AtomicBoolean();
-    if (Files.isWritable(list.file())) {
-      PemFiles.alone(
-          folder.resolve(NODES_FOLDER),
-          () -> {
-            Optional<String> names = list.read();
-            if (names.isPresent() && names.get().lines().noneMatch(name::equals)) {
-              list.write(names.get() + name + "\n");
-              first.set(true);
-            }
-          });
-    }
-    return first.get();
-  }
-
-  /** The control nodes that have had credentials. */
-  private static Original listOfNodes(Path dir) {
-    return new Original(dir.resolve(NODES_FOLDER).resolve("issued"));
-  }
-
-  private static void beginListOfNodes(Path dir) throws IOException {
-    if (!Files.exists(dir.resolve(NODES_FOLDER))) {
-      Files.createDirectories(dir.resolve(NODES_FOLDER));
-      listOfNodes(dir).write("");
-    }
   }
 
   private boolean isTrustedBy(Path authorities) throws IOException {
@@ -352,6 +304,7 @@ public final class Authority {
                 Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
     PemFiles.writeKey(keyFile, pair.getPrivate());
     PemFiles.writeCertificate(certFile, sign(draft, pair.getPrivate()));
+    FirstUse.certify(new X500Principal(name.getEncoded()));
   }
 
   private static X509v3CertificateBuilder draft(

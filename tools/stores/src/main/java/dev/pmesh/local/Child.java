@@ -6,8 +6,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A node's process, which can be stopped in several ways and started again. Signals reach its
@@ -23,21 +25,26 @@ public final class Child implements AutoCloseable {
   /** Where the present process began to write its log. */
   private volatile long logStart;
 
-  private Child(Launch launch) {
+  private Child(Launch launch, Map<String, String> environment) {
     this.launch = launch;
     this.logStart = launch.log().toFile().length();
-    this.process = spawn(launch);
+    this.process = spawn(launch, environment);
   }
 
   public static Child start(Launch launch) {
-    return new Child(launch);
+    return start(launch, Map.of());
+  }
+
+  /** As above, with variables that only this start has, and no later one. */
+  public static Child start(Launch launch, Map<String, String> environment) {
+    return new Child(launch, environment);
   }
 
   /** Starts the node again, unless it is running. */
   public synchronized void start() {
     if (!alive()) {
       logStart = launch.log().toFile().length();
-      process = spawn(launch);
+      process = spawn(launch, Map.of());
     }
   }
 
@@ -137,15 +144,18 @@ public final class Child implements AutoCloseable {
         launch.name() + " " + cause + ". " + launch.log() + " ends with:\n" + logTail());
   }
 
-  private static Process spawn(Launch launch) {
+  private static Process spawn(Launch launch, Map<String, String> environment) {
     List<String> command = launch.command();
     try {
       Files.createDirectories(launch.dir());
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder.environment().putAll(environment);
       Process process =
-          new ProcessBuilder(command)
+          builder
               .directory(launch.dir().toFile())
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(launch.log().toFile()))
+              .command(openingItsLog(launch, command))
               .start();
       process.getOutputStream().close();
       Reaper.watch(process.toHandle());
@@ -153,5 +163,12 @@ public final class Child implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + launch.name() + ": " + e.getMessage(), e);
     }
+  }
+
+  /** An enforcer in this JVM would relay the node's output, and only until it closes. */
+  private static List<String> openingItsLog(Launch launch, List<String> command) {
+    String log = launch.log().toAbsolutePath().toString();
+    return Stream.concat(Stream.of("sh", "-c", "exec \"$@\" >>\"$0\" 2>&1", log), command.stream())
+        .toList();
   }
 }

@@ -1,56 +1,53 @@
 package dev.pmesh.protocol.tls;
 
-import dev.pmesh.protocol.internal.link.Original;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 
 /**
- * A proof that no root of this name has served under its authority. Empty disks cannot tell a first
- * start from a second, after which enforcers of the first may still be at work. So the authority
- * puts this file beside the first credentials of each name, and the root deletes it before it
- * serves. A copy of it proves nothing.
+ * A proof that no root of a name has served under its authority. Empty disks cannot tell a first
+ * start from a second, after which enforcers of the first may still be at work. Any file can be put
+ * back, so the proof is never stored: only the process that has made an authority has it, once for
+ * each name, and it can hand that to a root which it starts.
  */
-public record FirstUse(Path credentials) {
-  /** A file system that goes back revives it, so it is believed only while the authority is new. */
-  private static final Duration LIFE = Duration.ofHours(1);
+public final class FirstUse {
+  private static final String VARIABLE = "PMESH_FIRST_USE";
 
-  /** Gives the proof. */
-  public void certify(Instant authorityMade) throws IOException {
-    Instant end = authorityMade.plus(LIFE);
-    if (Instant.now().isBefore(end)) {
-      new Original(file()).write(end.toString());
-    }
+  private static final Set<X500Principal> NEW_AUTHORITIES = new HashSet<>();
+  private static final Set<List<String>> TAKEN = new HashSet<>();
+
+  private FirstUse() {}
+
+  /** Notes that nothing runs under this authority yet. */
+  public static synchronized void certify(X500Principal authority) {
+    NEW_AUTHORITIES.add(authority);
   }
 
-  /** False also if the proof could not be spent. */
-  public boolean isProved() throws IOException {
-    try {
-      return Files.isWritable(credentials)
-          && new Original(file())
-              .read()
-              .map(Instant::parse)
-              .filter(Instant.now()::isBefore)
-              .isPresent();
-    } catch (DateTimeParseException torn) {
-      return false;
-    }
+  /** Whether this process has the proof for a root, which it then has no more. */
+  public static synchronized boolean take(Credentials root) {
+    X500Principal authority = root.certificate().getIssuerX500Principal();
+    return (NEW_AUTHORITIES.contains(authority) || isHandedDown(root))
+        && TAKEN.add(List.of(authority.getName(), root.identity().name()));
   }
 
-  /** Deletes the proof, durably. */
-  public void spend() throws IOException {
-    if (Files.isWritable(credentials) && Files.deleteIfExists(file())) {
-      try (FileChannel folder = FileChannel.open(credentials)) {
-        folder.force(true);
-      }
-    }
+  /** Takes the proof, if there is one, as the environment of a single child of this process. */
+  public static Map<String, String> handDown(Credentials root) {
+    return take(root) ? Map.of(VARIABLE, word(ProcessHandle.current(), root)) : Map.of();
   }
 
-  private Path file() {
-    return credentials.resolve("unused-until");
+  /** It names its giver, so that it is void in an environment that was saved. */
+  private static boolean isHandedDown(Credentials root) {
+    String given = System.getenv(VARIABLE);
+    return Stream.iterate(
+            ProcessHandle.current().parent(), Optional::isPresent, up -> up.orElseThrow().parent())
+        .anyMatch(ancestor -> word(ancestor.orElseThrow(), root).equals(given));
+  }
+
+  private static String word(ProcessHandle giver, Credentials root) {
+    return giver.pid() + " " + root.certificate().getSerialNumber();
   }
 }

@@ -16,7 +16,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What each kind of access to a cache does with its {@link Ledger}. */
+/**
+ * What each kind of access to a cache does with its {@link Ledger}. Plumbing's own caches have
+ * none, so a read need not ask who makes it.
+ */
 public final class CacheAccess {
   private CacheAccess() {}
 
@@ -31,7 +34,7 @@ public final class CacheAccess {
   /** This thread has learnt the value, or without one, that the key is there. */
   public static void read(Object cache, @Nullable Object key, @Nullable Object value) {
     Label label = lacking(cache, key, value);
-    if (label != null && !Callers.isForPlumbing()) {
+    if (label != null) {
       require(label);
     }
   }
@@ -51,7 +54,7 @@ public final class CacheAccess {
 
   public static void readAll(Object cache) {
     Ledger ledger = Ledger.find(cache);
-    if (ledger != null && !ledger.isSweeping() && !Callers.isForPlumbing()) {
+    if (ledger != null && !ledger.isSweeping()) {
       Label label = ledger.browse();
       if (!Custody.covers(label)) {
         require(label);

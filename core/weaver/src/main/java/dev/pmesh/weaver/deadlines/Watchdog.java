@@ -12,7 +12,7 @@ public final class Watchdog {
   static final ScheduledExecutorService THREAD =
       Executors.newSingleThreadScheduledExecutor(daemons("pmesh-timers"));
 
-  /** For the loops that look at open hand-overs and running children. */
+  /** For the loops that look at open hand-overs or relay a child's output. */
   public static final Executor ROUNDS = Executors.newCachedThreadPool(daemons("pmesh-hand-overs"));
 
   /** An abort may wait for the write that it stops. */

@@ -6,20 +6,21 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.runtime.Internals;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.io.File;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import net.bytebuddy.implementation.bytecode.assign.Assigner.Typing;
+import org.jspecify.annotations.Nullable;
 
 /** Guards child processes: their arguments, their input, and what comes back from them. */
 @AutoService(Weaving.class)
@@ -34,17 +35,27 @@ public final class ChildWeaving implements Weaving {
         "java.lang.ProcessImpl",
         namedOneOf("waitFor", "exitValue").and(takesNoArguments()),
         Status.class);
+    weaver.advise("java.lang.ProcessHandleImpl", named("onExit"), HandleEnd.class);
+    weaver.advise("java.lang.ProcessHandleImpl", named("isAlive"), HandleAlive.class);
   }
 
   static final class Start {
+    /** Gives the redirects that the child is to have, and the start that has made them. */
     @Advice.OnMethodEnter(inline = false)
-    static long enter(@Advice.This ProcessBuilder builder) throws IOException {
-      long version = version();
-      if (builder.command().isEmpty()) {
-        return version;
+    @Advice.AssignReturned.ToArguments(@ToArgument(value = 0, index = 0, typing = Typing.DYNAMIC))
+    static @Nullable Object[] enter(
+        @Advice.This ProcessBuilder builder, @Advice.Argument(0) Redirect @Nullable [] redirects)
+        throws IOException {
+      if (!builder.command().isEmpty()) {
+        check(builder);
       }
+      ChildStart start = new ChildStart(redirects, builder.redirectErrorStream());
+      return new @Nullable Object[] {start.redirects(), start};
+    }
+
+    private static void check(ProcessBuilder builder) throws IOException {
       File input = builder.redirectInput().file();
-      LocalExit exit = LocalExit.process(builder, null);
+      LocalExit exit = LocalExit.process(builder);
       Label fed = input == null ? Label.PUBLIC : Contents.labelOf(input.getPath());
       exit.checkUnreadOutput();
       Zone zone = Exits.uncheckedWriter(fed);
@@ -55,79 +66,36 @@ public final class ChildWeaving implements Weaving {
       } else {
         exit.countPublic();
       }
-      return version;
     }
 
-    @Advice.OnMethodExit(inline = false)
-    static void exit(
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    @Advice.AssignReturned.ToReturned
+    static @Nullable Process exit(
         @Advice.This ProcessBuilder builder,
-        @Advice.Return Process child,
-        @Advice.Enter long version)
+        @Advice.Return @Nullable Process child,
+        @Advice.Enter Object[] begun)
         throws IOException {
-      LocalExit exit = LocalExit.process(builder, child);
-      Zone starter = Exits.uncheckedWriter();
-      if (starter != null) {
-        exit.give(starter.label());
-      }
-      guardInput(child, exit);
-      watch(exit, child, version);
-    }
-  }
-
-  private static long version() {
-    Gate gate = Exits.lastGate();
-    return gate == null ? 0 : gate.lastPolicy().version();
-  }
-
-  private static void watch(LocalExit exit, Process child, long checkedUnder) {
-    Gate gate = Exits.lastGate();
-    if (gate != null && exit.hasUnreadOutput()) {
-      RunningChildren.watch(gate, exit, child, checkedUnder);
-    }
-  }
-
-  private static void guardInput(Process child, LocalExit exit) throws IOException {
-    if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
-      exit.isBehind(input.getFD());
+      return ((ChildStart) begun[1]).end(builder, child);
     }
   }
 
   static final class Pipeline {
     @Advice.OnMethodEnter(inline = false)
-    static long enter(@Advice.Argument(0) List<ProcessBuilder> builders) throws IOException {
-      long version = version();
+    static void enter(@Advice.Argument(0) List<ProcessBuilder> builders) throws IOException {
       if (builders.stream().noneMatch(builder -> builder.command().isEmpty())) {
-        for (LocalExit child : LocalExit.pipeline(builders, List.of())) {
+        List<LocalExit> all = builders.stream().map(LocalExit::process).toList();
+        for (int i = 1; i < all.size(); i++) {
+          all.get(i - 1).leadsTo(all.get(i));
+        }
+        for (LocalExit child : all) {
           child.checkUnreadOutput();
         }
       }
-      return version;
     }
 
-    @Advice.OnMethodExit(inline = false)
-    static void exit(
-        @Advice.Argument(0) List<ProcessBuilder> builders,
-        @Advice.Return List<Process> children,
-        @Advice.Enter long version)
-        throws IOException {
-      if (children.isEmpty()) {
-        return;
-      }
-      List<LocalExit> all = LocalExit.pipeline(builders, children);
-      guardInput(children.get(0), all.get(0));
-      for (int i = 0; i < all.size() - 1; i++) {
-        watch(all.get(i), children.get(i), version);
-      }
-      try {
-        Label fed = Label.PUBLIC;
-        for (LocalExit child : all) {
-          child.give(fed);
-          fed = fed.join(child.ofUnreadOutput());
-        }
-      } catch (RefusedException refused) {
-        children.forEach(Process::destroyForcibly);
-        throw new IOException(refused.getMessage(), refused);
-      }
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit() {
+      ChildStart.endPipeline();
     }
   }
 
@@ -136,6 +104,25 @@ public final class ChildWeaving implements Weaving {
     @Advice.AssignReturned.ToReturned
     static InputStream exit(@Advice.This Process child, @Advice.Return InputStream pipe) {
       return ChildPipe.of(child, pipe);
+    }
+  }
+
+  static final class HandleEnd {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static CompletableFuture<ProcessHandle> exit(
+        @Advice.This ProcessHandle handle, @Advice.Return CompletableFuture<ProcessHandle> end) {
+      RelayedChild child = RelayedChild.of(handle);
+      return child == null ? end : child.onExit().thenApply(ended -> handle);
+    }
+  }
+
+  static final class HandleAlive {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static boolean exit(@Advice.This ProcessHandle handle, @Advice.Return boolean alive) {
+      RelayedChild child = RelayedChild.of(handle);
+      return alive || (child != null && child.isAlive());
     }
   }
 

@@ -156,9 +156,11 @@ public final class Contents {
   /** The label of what a program with no enforcer has left in a file. */
   private static Label foreign(String path) throws IOException {
     Label place = Places.labelOf(path);
-    return place != null && (lacksStamp(path, key(path)) || Seal.isBroken(path))
-        ? place
-        : Label.PUBLIC;
+    File file = new File(path);
+    if (place == null || !file.exists() || file.isDirectory()) {
+      return Label.PUBLIC;
+    }
+    return lacksStamp(path, key(path)) ? place : Places.ofAnyFile(path);
   }
 
   /** A writer stamps a file before it writes, so the size is looked at first. */
@@ -171,7 +173,7 @@ public final class Contents {
     return (noted == null || !noted.stamped) && StoredLabel.of(path).find() == null;
   }
 
-  /** A file with no stamp is judged by its place, so it gets one before it has another place. */
+  /** A file is judged by its place, so that goes into its stamp before it has another place. */
   static void stampForNewName(String source, String target) throws IOException {
     if (Places.now() == null) {
       return;
@@ -184,10 +186,10 @@ public final class Contents {
           if (place == null && Places.labelOf(target + file.substring(top.length())) == null) {
             return;
           }
-          if (lacksStamp(file, key(file)) || Seal.isBroken(file)) {
-            stamp(file, Objects.requireNonNullElse(place, Label.PUBLIC));
+          Label kept = foreign(file);
+          if (!Exits.isPublic(kept) || lacksStamp(file, key(file))) {
+            stamp(file, kept);
           }
-          Seal.close(file);
         });
   }
 
@@ -293,12 +295,6 @@ public final class Contents {
     }
   }
 
-  /** Another process is about to write data with this label to a file. */
-  static void give(String path, Label label) throws IOException {
-    stamp(path, label.join(foreign(path)));
-    Seal.close(path);
-  }
-
   static void stamp(String path, Label label) throws IOException {
     if (new File(path).isFile() && !StoredLabel.of(path).add(label, null)) {
       of(key(path)).add(label, null);
@@ -314,9 +310,6 @@ public final class Contents {
           ALL.remove(key(path), noted);
         }
       }
-    }
-    if (Places.labelOf(path) != null && !Files.isSymbolicLink(Path.of(path))) {
-      Seal.close(path);
     }
   }
 

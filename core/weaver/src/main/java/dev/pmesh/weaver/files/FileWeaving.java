@@ -1,7 +1,6 @@
 package dev.pmesh.weaver.files;
 
 import static java.util.Objects.requireNonNull;
-import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -77,21 +76,18 @@ public final class FileWeaving implements Weaving {
     // A connection's thread must not gain a label by reading its certificate.
     weaver.advise("dev.pmesh.protocol.tls.KeyMaterial", named("read"), OwnFiles.class);
     ReadAhead.declare(weaver);
-    SealWeaving.declare(weaver);
   }
 
   static final class Read {
     @Advice.OnMethodExit(inline = false)
     static void exit(
         @Advice.FieldValue("fd") FileDescriptor descriptor,
-        @Advice.FieldValue("path") @Nullable String path,
-        @Advice.Return(typing = DYNAMIC) @Nullable Object result)
+        @Advice.FieldValue("path") @Nullable String path)
         throws IOException {
-      from(descriptor, path, result instanceof Number count && count.longValue() < 0);
+      from(descriptor, path);
     }
 
-    static void from(FileDescriptor descriptor, @Nullable String path, boolean gaveNothing)
-        throws IOException {
+    static void from(FileDescriptor descriptor, @Nullable String path) throws IOException {
       if (!Contents.anyLabel() || (path != null && holdsClasses(path))) {
         return;
       }
@@ -104,10 +100,7 @@ public final class FileWeaving implements Weaving {
       Label stamp = StoredLabel.findAgain(descriptor);
       if (Places.now() != null && Pass.current() == null) {
         OpenFile file = OpenFile.behind(descriptor, path);
-        stamp =
-            stamp == null
-                ? file.foreign(descriptor)
-                : file.withChanges(descriptor, stamp, gaveNothing);
+        stamp = (stamp == null ? file.foreign(descriptor) : stamp).join(file.ofPlace(descriptor));
       }
       Contents.gain(stamp);
       if (!descriptor.valid() && path != null) {
@@ -127,7 +120,7 @@ public final class FileWeaving implements Weaving {
     static void exit(@Advice.Argument(2) File file, @Advice.FieldValue("zsrc") Object shared)
         throws IOException {
       if (Contents.anyLabel() && !Read.holdsClasses(file.getPath())) {
-        Read.from(Internals.descriptorOfZip(shared), file.getPath(), false);
+        Read.from(Internals.descriptorOfZip(shared), file.getPath());
       }
     }
   }
@@ -139,7 +132,7 @@ public final class FileWeaving implements Weaving {
       if (zip != null && Contents.anyLabel() && !Read.holdsClasses(zip.getName())) {
         Object shared = Internals.sourceOf(zip);
         if (shared != null) {
-          Read.from(Internals.descriptorOfZip(shared), zip.getName(), false);
+          Read.from(Internals.descriptorOfZip(shared), zip.getName());
         }
       }
     }
@@ -170,7 +163,7 @@ public final class FileWeaving implements Weaving {
   static final class AsyncReadOn {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("fdObj") FileDescriptor descriptor) throws IOException {
-      Read.from(descriptor, null, false);
+      Read.from(descriptor, null);
     }
   }
 
@@ -352,7 +345,7 @@ public final class FileWeaving implements Weaving {
         @Advice.Argument(0) Object mode,
         @Advice.Argument(2) Object target)
         throws IOException {
-      Read.from(descriptor, path, false);
+      Read.from(descriptor, path);
       boolean writable =
           mode instanceof FileChannel.MapMode && mode.toString().startsWith("READ_WRITE");
       Gate gate = writable && Pass.current() == null ? Exits.lastGate() : null;

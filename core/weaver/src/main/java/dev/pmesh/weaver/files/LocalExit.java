@@ -20,7 +20,6 @@ import java.io.FileDescriptor;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,16 +48,13 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
 
   private final OpenFile open;
 
-  /** What has been stored with a child's files. */
-  private volatile Label stored = Label.PUBLIC;
-
   private volatile boolean nativeCode;
 
   /** The exit that symbolic links lead to, or this one. Found at first need. */
   private volatile @Nullable LocalExit real;
 
   /** The files that a child process's output goes to. */
-  private volatile List<ChildOutput> outputs = List.of();
+  private volatile List<Output> outputs = List.of();
 
   /** Whether a child writes to this process's standard output or error. */
   private volatile boolean sharesTheLog;
@@ -70,6 +66,9 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   private volatile @Nullable AtomicReference<Label> given;
 
   private volatile @Nullable ProcessHandle child;
+
+  /** A file that a child's output goes to. It has no descriptor until the child starts. */
+  record Output(String path, @Nullable FileDescriptor open) {}
 
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + UNLISTED);
@@ -125,44 +124,43 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     return name.substring(name.indexOf(':') + 1);
   }
 
-  /** The child is null if it has yet to start. */
-  static LocalExit process(ProcessBuilder builder, @Nullable Process child) {
+  static LocalExit process(ProcessBuilder builder) {
     LocalExit exit = new LocalExit("process:" + builder.command().get(0));
     exit.outputs =
         Stream.of(
                 builder.redirectOutput().file(),
                 builder.redirectErrorStream() ? null : builder.redirectError().file())
             .filter(file -> file != null && !file.equals(Redirect.DISCARD.file()))
-            .map(file -> ChildOutput.of(file, child))
+            .map(file -> new Output(file.getPath(), null))
             .toList();
     exit.sharesTheLog =
         builder.redirectOutput().equals(Redirect.INHERIT)
             || (!builder.redirectErrorStream() && builder.redirectError().equals(Redirect.INHERIT));
-    if (child != null) {
-      exit.given =
-          ChildPipe.givenTo(child, new Replies(List.of(exit.name), new LocalExit(exit.name)));
-      exit.child = child.toHandle();
-    }
     return exit;
   }
 
-  /** Each leads to the next. There are no children if they have yet to start. */
-  static List<LocalExit> pipeline(List<ProcessBuilder> builders, List<Process> children) {
-    List<LocalExit> all = new ArrayList<>();
-    for (int i = 0; i < builders.size(); i++) {
-      all.add(process(builders.get(i), children.isEmpty() ? null : children.get(i)));
-      if (i > 0) {
-        all.get(i - 1).next = all.get(i);
-      }
+  /** This thread has started the command, and may have put its data in the arguments. */
+  void started(Process run, List<Output> files) {
+    outputs = List.copyOf(files);
+    given = ChildPipe.givenTo(run, new Replies(List.of(name), new LocalExit(name)));
+    child = run.toHandle();
+    Zone starter = Exits.uncheckedWriter();
+    if (starter != null) {
+      give(starter.label());
     }
-    return all;
   }
 
-  /**
-   * No read asks what a command remembers if its output goes to a file, the log or another child.
-   * It may be sent more while it runs, so such output has all that the policy lets it be sent.
-   */
-  Label ofUnreadOutput() {
+  /** A {@link Relay} has read some of this child's output. Throws if there is no lease. */
+  Label ofRelayedOutput() {
+    return ofUnreadOutput().join(Objects.requireNonNull(Objects.requireNonNull(given).get()));
+  }
+
+  void leadsTo(LocalExit further) {
+    next = further;
+  }
+
+  /** All that a {@link Relay} may come to be given under the present policy. */
+  private Label ofUnreadOutput() {
     Gate gate = hasUnreadOutput() ? Exits.lastGate() : null;
     String sink =
         gate == null
@@ -173,31 +171,21 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
         : gate.heldBy(gate.target(sink).asPeer()).join(mayRemember(gate.policy()));
   }
 
-  boolean hasUnreadOutput() {
+  private boolean hasUnreadOutput() {
     return next != null || sharesTheLog || !outputs.isEmpty();
   }
 
-  Label mayRemember(Policy policy) {
+  private Label mayRemember(Policy policy) {
     return new Replies.Peer(List.of(name)).apply(policy);
   }
 
-  /** Labels where a child's output has gone, when it is too late for a check. */
-  void mayHaveGivenOut(Label label) throws IOException {
-    for (LocalExit each = this; each != null; each = each.next) {
-      each.give(label);
-      for (ChildOutput output : each.outputs) {
-        output.give(label);
-      }
-    }
-  }
-
-  /** Checks and labels all that {@linkplain #ofUnreadOutput such output} reaches. */
+  /** Fails a start whose output could be stopped halfway, with no change of the policy. */
   void checkUnreadOutput() throws IOException {
     try {
       Label kept = ofUnreadOutput();
       Zone zone = Exits.isPublic(kept) ? null : Exits.uncheckedWriter(kept);
       if (zone != null) {
-        labelOutputs(zone);
+        checkOutputs(zone);
       }
     } catch (IOException | FlowException denied) {
       throw new IOException(
@@ -208,7 +196,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   }
 
   /** What a child is given may come back through its pipes. */
-  void give(Label label) {
+  private void give(Label label) {
     AtomicReference<Label> all = given;
     if (all != null && !Objects.requireNonNull(all.get()).covers(label)) {
       all.accumulateAndGet(label, Label::join);
@@ -216,8 +204,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   }
 
   /** What a child is given may come out wherever its output goes. */
-  private void labelOutputs(Zone zone) throws IOException {
-    Label label = zone.label();
+  private void checkOutputs(Zone zone) throws IOException {
     if (sharesTheLog) {
       checkLog(zone);
     }
@@ -225,20 +212,16 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     if (further != null) {
       further.check(zone);
     }
-    for (ChildOutput output : outputs) {
-      LocalExit file = file(output.path().getPath());
-      file.check(zone);
-      String now = output.now().orElse(output.path()).getPath();
-      file.checkNames(zone, now, Contents.key(now));
-      if (!stored.covers(label)) {
-        output.give(label);
-        file.checkNames(zone, now, Contents.key(now));
-        String last = Contents.key(output.now().orElse(output.path()).getPath());
-        file.checkNames(zone, last, last);
+    for (Output output : outputs) {
+      if (output.open == null) {
+        file(output.path).checkInPlace(zone);
+      } else if (output.open.valid()) {
+        LocalExit file = behind(output.open, output.path);
+        file.check(zone);
+        file.checkNamesNow(zone, output.open);
       }
     }
-    stored = stored.join(label);
-    give(label);
+    give(zone.label());
   }
 
   private static void checkLog(Zone zone) throws IOException {
@@ -419,7 +402,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   private HandOver labelling(Zone zone, Closeable stream, HandOver handOver) throws IOException {
     try {
       if (name.startsWith("process:")) {
-        labelOutputs(zone);
+        checkOutputs(zone);
       }
       return handOver;
     } catch (IOException denied) {

@@ -36,7 +36,7 @@ final class OpenFile {
   /** Its label, once it has been found to have bytes and no stamp. */
   private volatile @Nullable Label foreign;
 
-  private record Placed(Places places, @Nullable Label label) {}
+  private record Placed(Places places, @Nullable Label label, Label ofAnyFile) {}
 
   OpenFile(String path, boolean nameless) {
     this.path = path;
@@ -60,7 +60,18 @@ final class OpenFile {
     }
   }
 
-  @Nullable Label place(FileDescriptor descriptor) {
+  private @Nullable Label place(FileDescriptor descriptor) {
+    Placed now = placed(descriptor);
+    return now == null ? null : now.label;
+  }
+
+  /** What {@linkplain Places#ofAnyFile any file} in this one's place has, whatever its stamp. */
+  Label ofPlace(FileDescriptor descriptor) {
+    Placed now = placed(descriptor);
+    return now == null ? Label.PUBLIC : now.ofAnyFile;
+  }
+
+  private @Nullable Placed placed(FileDescriptor descriptor) {
     Places places = Places.now();
     if (places == null) {
       return null;
@@ -68,10 +79,11 @@ final class OpenFile {
     Placed known = placed;
     if (known == null || known.places != places) {
       String now = keyNow(descriptor);
-      known = new Placed(places, places.labelOf(nameless ? now : path, now));
+      String given = nameless ? now : path;
+      known = new Placed(places, places.labelOf(given, now), places.ofAnyFile(given, now));
       placed = known;
     }
-    return known.label;
+    return known;
   }
 
   /** The label of what a program with no enforcer has left in the open file. */
@@ -90,22 +102,6 @@ final class OpenFile {
       }
     }
     return Objects.requireNonNullElse(foreign, Label.PUBLIC);
-  }
-
-  /** The stamp, with the label of what a program with no enforcer has written since. */
-  Label withChanges(FileDescriptor descriptor, Label stamp, boolean gaveNothing)
-      throws IOException {
-    Label place = place(descriptor);
-    if (place == null
-        || stamp.covers(place)
-        || Seal.anyFits(StoredLabel.sealsSeen(descriptor, stamp), Contents.pathTo(descriptor))
-        || (gaveNothing && Seal.isEmpty(Contents.pathTo(descriptor)))) {
-      return stamp;
-    }
-    // A writer that finds the seal broken raises the stamp before it makes a new one.
-    return Seal.isBroken(Contents.pathTo(descriptor))
-        ? stamp.join(place)
-        : Objects.requireNonNullElse(StoredLabel.findAgain(descriptor), stamp);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.files;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -11,14 +12,17 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The policy's {@code file:} entries. A program with no enforcer may put there whatever the place
- * may hold, so a file that has no stamp is restricted to the place's purposes.
+ * may hold, even while a service writes the same file. So each file is restricted to its place's
+ * purposes. In a stateless place, only one with no stamp is.
  */
 public final class Places {
   private static final String SCHEME = "file:";
@@ -65,7 +69,8 @@ public final class Places {
 
   /** Loading a class reads a file, so the advice on reads must have its classes beforehand. */
   public static void prepare(Gate gate) {
-    Label unused = new Places(gate.lastPolicy()).labelOf("/", "/");
+    Places places = new Places(gate.lastPolicy());
+    Label unused = Objects.requireNonNullElse(places.labelOf("/", "/"), places.ofAnyFile("/", "/"));
   }
 
   /** Null if the policy lists no file. */
@@ -91,13 +96,32 @@ public final class Places {
 
   /** What a file's places restrict it to, by any of its names. Null if it is in none. */
   @Nullable Label labelOf(String given, String real) {
+    return labelOf(given, real, place -> true);
+  }
+
+  /** As {@link #ofAnyFile(String, String)}, under the present policy. */
+  static Label ofAnyFile(String path) {
+    Places places = now();
+    return places == null ? Label.PUBLIC : places.ofAnyFile(absolute(path), Contents.key(path));
+  }
+
+  /** What a file's places restrict it to even if it has a stamp. */
+  Label ofAnyFile(String given, String real) {
+    return Objects.requireNonNullElse(
+        labelOf(given, real, place -> !place.stateless()), Label.PUBLIC);
+  }
+
+  private @Nullable Label labelOf(String given, String real, Predicate<Destination> counts) {
     Set<String> names = new HashSet<>(otherNames(real));
     names.addAll(List.of(given, real));
     Label all = null;
     for (String name : names) {
       String entry = Exits.entry(policy, SCHEME + name).orElse(null);
       List<String> purposes = entry == null ? List.of() : policy.destination(entry).purposes();
-      if (entry != null && !purposes.isEmpty() && !isOfTheSystem(real, pathOf(entry))) {
+      if (entry != null
+          && counts.test(policy.destination(entry))
+          && !purposes.isEmpty()
+          && !isOfTheSystem(real, pathOf(entry))) {
         Label here =
             policy.destination(entry).observes()
                 ? policy.anything()

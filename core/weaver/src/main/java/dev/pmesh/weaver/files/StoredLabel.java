@@ -51,7 +51,7 @@ public final class StoredLabel {
 
   private static volatile boolean available;
 
-  private record Seen(ByteBuffer names, Label label, List<Seal> seals) {}
+  private record Seen(ByteBuffer names, Label label) {}
 
   private final int descriptor;
   private final byte @Nullable [] path;
@@ -108,18 +108,9 @@ public final class StoredLabel {
     // If a writer has replaced one of the names since, this is higher than they were.
     Label label = joined(file.labels(names));
     if (label != null) {
-      SEEN.put(
-          open, new Seen(ByteBuffer.wrap(names), label, Seal.parse(namesFrom(Seal.PREFIX, names))));
+      SEEN.put(open, new Seen(ByteBuffer.wrap(names), label));
     }
     return label;
-  }
-
-  /**
-   * The seals that the file had at the last {@link #findAgain}, if it had no more than this label.
-   */
-  static List<Seal> sealsSeen(FileDescriptor open, Label stamp) {
-    Seen seen = SEEN.get(open);
-    return seen != null && stamp.covers(seen.label) ? seen.seals : List.of();
   }
 
   /** Null if the file has no stamp, or is closed or gone. */
@@ -162,13 +153,8 @@ public final class StoredLabel {
     return true;
   }
 
-  void remove(String name) {
+  private void remove(String name) {
     int unused = path == null ? Libc.fremovexattr(descriptor, name) : Libc.removexattr(path, name);
-  }
-
-  List<String> namesFrom(String prefix) throws IOException {
-    byte[] names = names();
-    return names == null ? List.of() : namesFrom(prefix, names);
   }
 
   private static List<String> namesFrom(String prefix, byte[] names) {
@@ -218,7 +204,7 @@ public final class StoredLabel {
         : Libc.getxattr(path, name, into, size);
   }
 
-  boolean set(String name, byte[] value) throws IOException {
+  private boolean set(String name, byte[] value) throws IOException {
     int result =
         path == null
             ? Libc.fsetxattr(descriptor, name, value, value.length, 0)

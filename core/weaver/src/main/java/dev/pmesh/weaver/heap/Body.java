@@ -8,15 +8,19 @@ import static org.objectweb.asm.Opcodes.V1_6;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
@@ -34,9 +38,14 @@ final class Body {
   private final boolean changesZone;
   private final InsnList prologue = new InsnList();
   private int brackets;
+  private int loans;
 
-  /** An instruction that can be reached, with the state before it. */
-  record Step(AbstractInsnNode code, Frame<BasicValue> state, int line) {
+  /**
+   * An instruction that can be reached, with the state before it.
+   *
+   * @param early whether it is a constructor's, and {@code super()} has yet to return
+   */
+  record Step(AbstractInsnNode code, Frame<BasicValue> state, int line, boolean early) {
     /** The operand so far below the top of the stack. */
     BasicValue operand(int depth) {
       return state.getStack(state.getStackSize() - 1 - depth);
@@ -51,15 +60,26 @@ final class Body {
     @Nullable Frame<BasicValue>[] states = Origins.of(owner.name, method, loader);
     int index = 0;
     int line = 0;
+    boolean early = isConstructor();
     for (AbstractInsnNode code : method.instructions) {
       Frame<BasicValue> state = states[index++];
       if (code instanceof LineNumberNode number) {
         line = number.line;
+      } else if (code instanceof FrameNode frame) {
+        early = frame.local.contains(Opcodes.UNINITIALIZED_THIS);
       } else if (state != null && code.getOpcode() >= 0) {
-        steps.add(new Step(code, state, line));
+        Step step = new Step(code, state, line, early);
+        steps.add(step);
+        early = early && !callsSuper(step);
       }
     }
     this.changesZone = mayChangeZone(method, loader);
+  }
+
+  private static boolean callsSuper(Step step) {
+    return step.code instanceof MethodInsnNode call
+        && call.name.equals(Code.CONSTRUCTOR)
+        && Origins.isUnderConstruction(step.operand(Type.getArgumentTypes(call.desc).length));
   }
 
   static boolean mayChangeZone(MethodNode method, ClassLoader loader) {
@@ -117,6 +137,25 @@ final class Body {
     return slot;
   }
 
+  /** Makes the bracket for {@link #loans}, which the method's own handlers leave too. */
+  void allowLoans() {
+    loans = bracket(Code.of(Code.op(Opcodes.ACONST_NULL)));
+    Set<AbstractInsnNode> caught = new HashSet<>();
+    method.tryCatchBlocks.forEach(block -> caught.add(Code.next(block.handler)));
+    for (AbstractInsnNode first : caught) {
+      // HotSpot's quick compiler gives up at a call in the part of a handler that covers itself.
+      AbstractInsnNode next = first.getOpcode() == Opcodes.ASTORE ? Code.next(first) : first;
+      if (!Code.isIn(Code.next(next), Opcodes.MONITOREXIT, Opcodes.MONITOREXIT)) {
+        method.instructions.insertBefore(next, leave(loans));
+      }
+    }
+  }
+
+  /** The variable for what is to be stamped when the present call returns or throws. */
+  int loans() {
+    return loans;
+  }
+
   static InsnList leave(int bracket) {
     return Code.of(Code.load(bracket), Code.hook("leave"), Code.store(bracket));
   }
@@ -131,21 +170,49 @@ final class Body {
         .filter(step -> Code.isReturn(step.code))
         .forEach(step -> before(step, leaveAll()));
     LabelNode start = new LabelNode();
-    LabelNode thrown = new LabelNode();
+    LabelNode end = new LabelNode();
     prologue.add(start);
     code.insert(prologue);
-    code.add(thrown);
-    if ((owner.version & 0xFFFF) >= V1_6) {
-      code.add(new FrameNode(F_NEW, 0, new Object[0], 1, new Object[] {"java/lang/Throwable"}));
+    code.add(end);
+    if (isConstructor()) {
+      leaveAConstructorOnAThrow(start, end);
+    } else {
+      leaveOnAThrow(start, end, false);
     }
-    code.add(leaveAll());
-    code.add(Code.op(ATHROW));
-    method.tryCatchBlocks.add(new TryCatchBlockNode(start, thrown, thrown, null));
     for (AbstractInsnNode each : code) {
       if (each instanceof FrameNode frame) {
         frame.local = withBrackets(frame.local);
       }
     }
+  }
+
+  /** The verifier lets no handler cover code on both sides of {@code super()}, nor that call. */
+  private void leaveAConstructorOnAThrow(LabelNode start, LabelNode end) {
+    LabelNode from = start;
+    for (int i = 1; i < steps.size(); i++) {
+      Step last = steps.get(i - 1);
+      if (last.early != steps.get(i).early) {
+        LabelNode to = new LabelNode();
+        before(last, Code.of(to));
+        leaveOnAThrow(from, to, last.early);
+        from = new LabelNode();
+        before(steps.get(i), Code.of(from));
+      }
+    }
+    leaveOnAThrow(from, end, steps.get(steps.size() - 1).early);
+  }
+
+  private void leaveOnAThrow(LabelNode from, LabelNode to, boolean early) {
+    InsnList code = method.instructions;
+    LabelNode thrown = new LabelNode();
+    code.add(thrown);
+    if ((owner.version & 0xFFFF) >= V1_6) {
+      Object[] self = early ? new Object[] {Opcodes.UNINITIALIZED_THIS} : new Object[0];
+      code.add(new FrameNode(F_NEW, self.length, self, 1, new Object[] {"java/lang/Throwable"}));
+    }
+    code.add(leaveAll());
+    code.add(Code.op(ATHROW));
+    method.tryCatchBlocks.add(new TryCatchBlockNode(from, to, thrown, null));
   }
 
   private InsnList leaveAll() {

@@ -11,6 +11,7 @@ import static org.objectweb.asm.Opcodes.POP2;
 import dev.pmesh.weaver.authors.Treatment;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -39,6 +40,7 @@ final class CallWeaver {
   private final MethodInsnNode call;
   private final Type[] types;
   private final int[] slots;
+  private final int written;
 
   private CallWeaver(Body body, Body.Step step, Site.Position position, MethodInsnNode call) {
     this.body = body;
@@ -46,11 +48,36 @@ final class CallWeaver {
     this.position = position;
     this.call = call;
     this.types = Type.getArgumentTypes(call.desc);
+    this.written = Arguments.written(call.owner, call.name, isStatic(), types);
     this.slots = new int[types.length + 1];
     slots[0] = body.spare();
     for (int i = 0; i < types.length; i++) {
       slots[i + 1] = slots[i] + types[i].getSize();
     }
+  }
+
+  /** Call it for each method, before any of its steps has a barrier that uses a spare variable. */
+  static void prepare(Body body) {
+    if (body.steps.stream()
+        .anyMatch(
+            step ->
+                step.code() instanceof MethodInsnNode call
+                    && leavesWovenCode(call, body.loader)
+                    && new CallWeaver(body, step, body.position(step), call).lendsAny())) {
+      body.allowLoans();
+    }
+  }
+
+  private boolean lendsAny() {
+    return IntStream.range(0, types.length).anyMatch(this::isLent);
+  }
+
+  /** Whether the call may write to the argument. */
+  private boolean isLent(int index) {
+    return (index == written
+            || (types[index].getSort() == Type.ARRAY && Arguments.isAFramework(call.owner)))
+        && Code.isReference(types[index])
+        && !body.isPrivate(argument(index));
   }
 
   static void weave(Body body, Body.Step step, Site.Position position) {
@@ -141,7 +168,6 @@ final class CallWeaver {
 
   private InsnList onArguments() {
     InsnList code = new InsnList();
-    int written = Arguments.written(call.owner, call.name, isStatic(), types);
     boolean stamps = false;
     for (int i = 0; i < types.length; i++) {
       if (!call.owner.startsWith("java/") && Arguments.mayHoldArrays(types[i])) {
@@ -164,8 +190,8 @@ final class CallWeaver {
             Code.of(
                 Code.load(slots[i]),
                 Code.hook(types[i].getSort() == Type.ARRAY ? "readArray" : "readArgument")));
-        if (types[i].getSort() == Type.ARRAY && Arguments.isAFramework(call.owner)) {
-          code.add(lend(i));
+        if (isLent(i)) {
+          code.add(lend(i, Arguments.isSliced(types, i) ? Loan.IN_PART : Loan.WHOLE));
         }
       } else if (suppliesAStreamsResult(types[i])) {
         code.add(
@@ -177,11 +203,10 @@ final class CallWeaver {
       }
     }
     if (stamps) {
-      Site site = siteOfArgument(written);
-      code.add(Code.of(Code.load(slots[written]), Code.site(site), Code.hook("writeArgument")));
-      // The call may read, and so raise its zone, before it writes.
-      body.after(
-          step, Code.of(Code.load(slots[written]), Code.site(site), Code.hook("writeArgument")));
+      code.add(lend(written, Loan.TO_WRITE));
+    }
+    if (lendsAny()) {
+      body.after(step, Body.leave(body.loans()));
     }
     if (call.name.equals("clone")
         && !isStatic()
@@ -192,15 +217,14 @@ final class CallWeaver {
     return code;
   }
 
-  private InsnList lend(int index) {
-    int loan = slots[types.length] + 2 + index; // Past the receiver and its effect.
-    body.after(step, Body.leave(loan));
+  private InsnList lend(int index, int terms) {
     return Code.of(
         Code.load(slots[index]),
-        Code.number(Arguments.isSliced(types, index) ? 1 : 0),
+        Code.number(terms),
         Code.site(siteOfArgument(index)),
+        Code.load(body.loans()),
         Code.hook("lend"),
-        Code.store(loan));
+        Code.store(body.loans()));
   }
 
   private Site siteOfArgument(int index) {

@@ -32,6 +32,7 @@ final class ClassWeaver {
       weave(type, loader, tooLarge);
       if (loaded != null) {
         Code.prepareToRedefine(type);
+        Code.restoreParameterNames(type, loader);
       }
       try {
         return Code.write(type);
@@ -53,18 +54,23 @@ final class ClassWeaver {
     List<Body> constructors = new ArrayList<>();
     boolean stampsItself =
         type.fields.stream().anyMatch(field -> FieldWeaver.isCaptured(field.name));
+    boolean madeInScopes =
+        type.methods.stream()
+            .filter(method -> method.name.equals(Code.CONSTRUCTOR))
+            .anyMatch(method -> VariableWeaver.isNeededBy(method, loader));
     for (MethodNode method : type.methods) {
       if (method.instructions.size() == 0 || tooLarge.contains(method.name + method.desc)) {
         continue;
       }
       Body body = new Body(type, method, loader);
+      VariableWeaver.weave(body);
       if (body.isConstructor()) {
         constructors.add(body);
       } else {
-        VariableWeaver.weave(body);
         stampsItself |= InitialiserWeaver.weave(body) && !body.isStatic();
       }
-      FieldWeaver fields = new FieldWeaver(body);
+      CallWeaver.prepare(body);
+      FieldWeaver fields = new FieldWeaver(body, madeInScopes);
       for (Body.Step step : body.steps) {
         fields.weave(step);
         CallWeaver.weave(body, step, body.position(step));
@@ -73,7 +79,7 @@ final class ClassWeaver {
       body.finish();
     }
     if (stampsItself) {
-      constructors.forEach(body -> new FieldWeaver(body).stampTheNewObject());
+      constructors.forEach(body -> new FieldWeaver(body, madeInScopes).stampTheNewObject());
     }
   }
 }

@@ -34,14 +34,14 @@ final class Closure extends Site {
   private static final AtomicInteger WRAPPERS = new AtomicInteger();
   private static final String OBJECT = "Ljava/lang/Object;";
   private static final String LAMBDA = "lambda";
-  private static final String STAMP = "stamp";
+  private static final String BESIDE = "beside";
   private static final String WRITE_REPLACE = "writeReplace";
 
   private final Shape shape;
   private volatile @Nullable Wrapper wrapper;
 
   /** The class lives as long as its loader, which a site must not keep. */
-  private record Wrapper(WeakReference<Class<?>> type, long lambda, long stamp) {}
+  private record Wrapper(WeakReference<Class<?>> type, long lambda, long beside) {}
 
   /**
    * What a lambda implements: its interfaces, and each type under which it has their one method.
@@ -74,38 +74,53 @@ final class Closure extends Site {
   }
 
   /** What is written in place of a wrapper. Libraries that look into lambdas ask for it too. */
-  static Object serialForm(Object lambda, Stamp stamp) throws ReflectiveOperationException {
-    Actor.pass(stamp);
-    Method own = lambda.getClass().getDeclaredMethod(WRITE_REPLACE);
+  static Object serialForm(Object lambda, Object beside) throws ReflectiveOperationException {
+    Object written = beside;
+    if (beside instanceof Stamp stamp) {
+      Actor.pass(stamp);
+      written = lambda;
+    }
+    Method own = written.getClass().getDeclaredMethod(WRITE_REPLACE);
     own.setAccessible(true);
-    return own.invoke(lambda);
+    return own.invoke(written);
   }
 
   Object capture(Object lambda) {
     Stamp stamp = Actor.stamp(this);
-    if (stamp == null) {
-      return lambda;
-    }
+    return stamp == null ? lambda : wrap(lambda, stamp);
+  }
+
+  /**
+   * Gives an object that passes for the lambda.
+   *
+   * @param beside its stamp, or the method reference to serialise in its place. A site has one kind
+   */
+  Object wrap(Object lambda, Object beside) {
     try {
       Wrapper known = wrapper;
       if (known == null) {
-        known = define(lambda.getClass());
+        known = define(lambda.getClass(), beside instanceof Stamp);
         wrapper = known;
       }
       return Memory.LINKED.instantiate(
-          requireNonNull(known.type.get()), known.lambda, lambda, known.stamp, stamp);
+          requireNonNull(known.type.get()), known.lambda, lambda, known.beside, beside);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot wrap the lambda at " + position(), e);
     }
   }
 
-  private Wrapper define(Class<?> neighbour) throws NoSuchFieldException {
+  private Wrapper define(Class<?> neighbour, boolean stamped) throws NoSuchFieldException {
     ClassNode file = Code.companion(position().className(), "Labelled", WRAPPERS.incrementAndGet());
     shape.faces.forEach(face -> file.interfaces.add(face.getInternalName()));
     file.visitField(ACC_PRIVATE, LAMBDA, OBJECT, null, null);
-    file.visitField(ACC_PRIVATE | ACC_TRANSIENT, STAMP, OBJECT, null, null);
-    shape.types.forEach(
-        erased -> file.methods.add(forwarder(file, erased, neighbour.getClassLoader())));
+    file.visitField(ACC_PRIVATE | ACC_TRANSIENT, BESIDE, OBJECT, null, null);
+    for (Type erased : shape.types) {
+      MethodNode forwarder = forwarder(file, erased);
+      if (stamped) {
+        enterTheStamp(file, forwarder, neighbour.getClassLoader());
+      }
+      file.methods.add(forwarder);
+    }
     if (shape.serialisable) {
       file.methods.add(replacer(file));
     }
@@ -113,7 +128,7 @@ final class Closure extends Site {
     return new Wrapper(
         new WeakReference<>(type),
         Memory.LINKED.offset(type.getDeclaredField(LAMBDA)),
-        Memory.LINKED.offset(type.getDeclaredField(STAMP)));
+        Memory.LINKED.offset(type.getDeclaredField(BESIDE)));
   }
 
   private static MethodNode replacer(ClassNode file) {
@@ -123,13 +138,13 @@ final class Closure extends Site {
             Code.load(0),
             new FieldInsnNode(GETFIELD, file.name, LAMBDA, OBJECT),
             Code.load(0),
-            new FieldInsnNode(GETFIELD, file.name, STAMP, OBJECT),
+            new FieldInsnNode(GETFIELD, file.name, BESIDE, OBJECT),
             Code.hook("serialForm"),
             Code.op(ARETURN));
     return code;
   }
 
-  private MethodNode forwarder(ClassNode file, Type erased, ClassLoader loader) {
+  private MethodNode forwarder(ClassNode file, Type erased) {
     String method = shape.method;
     MethodNode code = new MethodNode(ACC_PUBLIC, method, erased.getDescriptor(), null, null);
     code.visitVarInsn(ALOAD, 0);
@@ -144,17 +159,20 @@ final class Closure extends Site {
     code.visitInsn(erased.getReturnType().getOpcode(IRETURN));
     int locals = erased.getArgumentsAndReturnSizes() >> 2;
     code.visitMaxs(locals + 2, locals);
+    return code;
+  }
+
+  private void enterTheStamp(ClassNode file, MethodNode code, ClassLoader loader) {
     try {
       Body body = new Body(file, code, loader);
       body.bracket(
           Code.of(
               Code.load(0),
-              new FieldInsnNode(GETFIELD, file.name, STAMP, OBJECT),
+              new FieldInsnNode(GETFIELD, file.name, BESIDE, OBJECT),
               Code.hook("enterClosure")));
       body.finish();
     } catch (AnalyzerException e) {
       throw new LinkageError("cannot wrap the lambda at " + position(), e);
     }
-    return code;
   }
 }

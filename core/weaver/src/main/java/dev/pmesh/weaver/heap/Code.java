@@ -34,6 +34,7 @@ import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Small steps in reading and writing bytecode. */
@@ -81,6 +82,22 @@ final class Code {
   static void prepareToRedefine(ClassNode type) {
     if (type.recordComponents != null) {
       type.recordComponents.forEach(component -> component.visibleTypeAnnotations = null);
+    }
+  }
+
+  /** JDK 17 hands out a loaded class without them, and Spring binds a request by them. */
+  static void restoreParameterNames(ClassNode type, ClassLoader loader) {
+    byte[] file = fileOf(type.name, loader);
+    if (file == null) {
+      return;
+    }
+    for (MethodNode original : parse(file, ClassReader.SKIP_CODE).methods) {
+      if (original.parameters != null) {
+        type.methods.stream()
+            .filter(
+                method -> method.name.equals(original.name) && method.desc.equals(original.desc))
+            .forEach(method -> method.parameters = original.parameters);
+      }
     }
   }
 

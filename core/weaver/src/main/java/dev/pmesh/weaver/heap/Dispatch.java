@@ -115,6 +115,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected Object onSerialisable(Object bridged, Object plain, int site) {
+    return ((Closure) Site.numbered(site)).wrap(bridged, plain);
+  }
+
+  @Override
   protected void onReadInJdk(Object container) {
     Actor.pass(Stamps.inTheTable(container));
   }
@@ -145,8 +150,8 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  protected Runnable onLend(Object array, boolean sliced, int site) {
-    return Loan.of(array, sliced, Site.numbered(site));
+  protected Runnable onLend(Object argument, int terms, int site, @Nullable Object others) {
+    return Loan.of(argument, terms, Site.numbered(site), (Loan) others);
   }
 
   @Override
@@ -209,8 +214,8 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  protected Object onSerialForm(Object lambda, Object stamp) throws ReflectiveOperationException {
-    return Closure.serialForm(lambda, (Stamp) stamp);
+  protected Object onSerialForm(Object lambda, Object beside) throws ReflectiveOperationException {
+    return Closure.serialForm(lambda, beside);
   }
 
   @Override

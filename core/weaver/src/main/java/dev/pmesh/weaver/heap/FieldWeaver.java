@@ -30,9 +30,15 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.BasicValue;
 
-/** Puts barriers around a method's loads and stores of fields and of arrays' elements. */
-record FieldWeaver(Body body) {
+/**
+ * Puts barriers around a method's loads and stores of fields and of arrays' elements.
+ *
+ * @param madeInScopes whether a constructor of the class may have data that its caller has not.
+ *     What it stores then needs barriers, also in a final field
+ */
+record FieldWeaver(Body body, boolean madeInScopes) {
   /** By opcode from {@code IALOAD} or {@code IASTORE} on. The rest are narrower integers. */
   private static final List<Type> ELEMENTS =
       List.of(
@@ -60,6 +66,11 @@ record FieldWeaver(Body body) {
         && !body.isPrivate(step.operand(0))) {
       // The caller may be a framework, whose loads from the array have no barriers.
       body.before(step, Code.of(Code.op(DUP), Code.hook("readInJdk")));
+    } else if (code.getOpcode() == ARETURN
+        && body.method.desc.contains(")[")
+        && Origins.owesAStamp(step.operand(0))) {
+      Site site = new Site(body.position(step), Origins.field(step.operand(0)), "array");
+      body.before(step, Code.of(Code.op(DUP), Code.site(site), Code.hook("writeArgument")));
     } else if (Code.isIn(code, IALOAD, SALOAD)
         && !body.isPrivate(step.operand(1))
         && !onlyCounts(code, DUP2)) {
@@ -104,9 +115,7 @@ record FieldWeaver(Body body) {
 
   private void getField(Body.Step step, FieldInsnNode field) {
     boolean captured = isCaptured(field.name);
-    if (body.isPrivate(step.operand(0))
-        || (isOwn(field, ACC_FINAL) && !captured)
-        || onlyCounts(field, DUP)) {
+    if (isPrivate(step.operand(0)) || (isFixed(field) && !captured) || onlyCounts(field, DUP)) {
       return;
     }
     InsnList read = Code.tuck(Type.getType(field.desc).getSize());
@@ -127,12 +136,23 @@ record FieldWeaver(Body body) {
 
   /** A hash code that is kept for later tells nothing that the other fields do not. */
   private void putField(Body.Step step, FieldInsnNode field) {
-    if (!body.isPrivate(step.operand(1))
-        && !isOwn(field, ACC_FINAL)
+    if (!isPrivate(step.operand(1))
+        && !(step.early() && Origins.isUnderConstruction(step.operand(1)))
+        && !isFixed(field)
         && !body.method.name.equals("hashCode")) {
       Site site = new FieldSite(body.position(step), field.owner, field.name);
       write(step, Type.getType(field.desc), Code.of(Code.op(DUP)), site, "writeField");
     }
+  }
+
+  private boolean isPrivate(BasicValue holder) {
+    return body.isPrivate(holder) && !(madeInScopes && Origins.isUnderConstruction(holder));
+  }
+
+  /** Whether whoever has the object has the label of the field already. A scope is no data. */
+  private boolean isFixed(FieldInsnNode field) {
+    return isOwn(field, ACC_FINAL)
+        && (!madeInScopes || field.desc.endsWith(VariableWeaver.SCOPE + ";"));
   }
 
   private void accessStatic(Body.Step step, FieldInsnNode field) {

@@ -222,10 +222,11 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
-  /** A framework is given the array. Gives what to {@link #leave} after the call. */
+  /** A call may write to the argument. Gives what to {@link #leave} in place of its other loans. */
   @OutOfLine
-  public static @Nullable Object lend(@Nullable Object array, boolean sliced, int site) {
-    return on && array != null ? slow.onLend(array, sliced, site) : null;
+  public static @Nullable Object lend(
+      @Nullable Object argument, int terms, int site, @Nullable Object others) {
+    return on && argument != null ? slow.onLend(argument, terms, site, others) : others;
   }
 
   /** A framework stores into an array that it has found. */
@@ -336,8 +337,9 @@ public abstract class Hooks extends SlowPaths {
     return on ? slow.onCapture(lambda, site) : lambda;
   }
 
-  public static Object serialForm(Object lambda, Object stamp) throws ReflectiveOperationException {
-    return slow.onSerialForm(lambda, stamp);
+  public static Object serialForm(Object lambda, Object beside)
+      throws ReflectiveOperationException {
+    return slow.onSerialForm(lambda, beside);
   }
 
   @OutOfLine
@@ -389,16 +391,20 @@ public abstract class Hooks extends SlowPaths {
     slow.onEndStatement(variables);
   }
 
-  /** The bootstrap method of a method reference that needs barriers. */
+  /**
+   * The bootstrap method of a method reference that needs barriers.
+   *
+   * @param terms as for {@link LambdaMetafactory#altMetafactory}, with a site for the target
+   */
   public static CallSite reference(
-      MethodHandles.Lookup caller,
-      String name,
-      MethodType factory,
-      MethodType erased,
-      MethodType exact,
-      int site)
+      MethodHandles.Lookup caller, String name, MethodType factory, Object... terms)
       throws ReflectiveOperationException, LambdaConversionException {
-    return LambdaMetafactory.metafactory(
-        caller, name, factory, erased, slow.onReference(caller, site), exact);
+    terms[1] = slow.onReference(caller, (int) terms[1]);
+    return LambdaMetafactory.altMetafactory(caller, name, factory, terms);
+  }
+
+  /** Gives a method reference that runs as the first does, and is serialised as the second is. */
+  public static Object serialisable(Object bridged, Object plain, int site) {
+    return slow.onSerialisable(bridged, plain, site);
   }
 }

@@ -3,11 +3,15 @@ package dev.pmesh.weaver.heap;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.SWAP;
 
+import java.lang.invoke.LambdaMetafactory;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -37,38 +41,46 @@ final class LambdaWeaver {
     Type erased = (Type) lambda.bsmArgs[0];
     Type face = Type.getReturnType(lambda.desc);
     MethodInsnNode target = MethodReference.callOf((Handle) lambda.bsmArgs[1]);
+    boolean bound = !lambda.desc.startsWith("()");
     boolean needsBarriers =
         target != null
             && CallWeaver.needsBarriers(target, body.loader)
             && !fillsANewObject(body, step, target);
-    if (needsBarriers && !lambda.bsm.getName().equals("metafactory")) {
-      // Its serial form names its target, so it can have no bridge, and is treated as a framework.
-      if (!lambda.desc.startsWith("()")) {
-        Site site = new Site(body.position(step), Origins.field(step.operand(0)), "collection");
-        body.before(step, Code.of(Code.op(DUP), Code.site(site), Code.hook("show")));
-      }
-    } else if (target != null && needsBarriers) {
+    InsnList wrappers = new InsnList();
+    if (target != null && needsBarriers) {
       Site site = new MethodReference(body.position(step), target, lambda.desc, erased);
-      MethodInsnNode bootstrap = Code.hook("reference");
-      lambda.bsm =
-          new Handle(H_INVOKESTATIC, bootstrap.owner, bootstrap.name, bootstrap.desc, false);
-      lambda.bsmArgs = new Object[] {erased, lambda.bsmArgs[2], Site.register(site)};
+      if (shape.serialisable()) {
+        // Its serial form names its target, so the bridge needs a second reference.
+        InvokeDynamicInsnNode second = (InvokeDynamicInsnNode) lambda.clone(Map.of());
+        pointAtABridge(second, site);
+        body.before(step, bound ? Code.of(Code.op(DUP), second, Code.op(SWAP)) : Code.of(second));
+        wrappers.add(Code.site(new Closure(body.position(step), shape)));
+        wrappers.add(Code.hook("serialisable"));
+      } else {
+        pointAtABridge(lambda, site);
+      }
     }
-    if (lambda.desc.startsWith("()")) {
-      return;
+    if (bound && !isCarried(lambda, body.loader)) {
+      wrappers.add(Code.site(new Closure(body.position(step), shape)));
+      wrappers.add(Code.hook("capture"));
     }
-    boolean carried =
-        Code.next(lambda) instanceof MethodInsnNode taker
-            && (CARRIES_ITS_LABEL.matcher(taker.owner).matches()
-                || Callees.onlyCalls(taker, body.loader));
-    if (!carried) {
-      Site site = new Closure(body.position(step), shape);
-      body.after(
-          step,
-          Code.of(
-              Code.site(site),
-              Code.hook("capture"),
-              new TypeInsnNode(CHECKCAST, face.getInternalName())));
+    if (wrappers.size() > 0) {
+      wrappers.add(new TypeInsnNode(CHECKCAST, face.getInternalName()));
+      body.after(step, wrappers);
     }
+  }
+
+  private static boolean isCarried(InvokeDynamicInsnNode lambda, ClassLoader loader) {
+    return Code.next(lambda) instanceof MethodInsnNode taker
+        && (CARRIES_ITS_LABEL.matcher(taker.owner).matches() || Callees.onlyCalls(taker, loader));
+  }
+
+  private static void pointAtABridge(InvokeDynamicInsnNode lambda, Site site) {
+    MethodInsnNode bootstrap = Code.hook("reference");
+    lambda.bsm = new Handle(H_INVOKESTATIC, bootstrap.owner, bootstrap.name, bootstrap.desc, false);
+    Object[] terms = Arrays.copyOf(lambda.bsmArgs, Math.max(4, lambda.bsmArgs.length));
+    terms[1] = Site.register(site);
+    terms[3] = terms[3] instanceof Integer flags ? flags & ~LambdaMetafactory.FLAG_SERIALIZABLE : 0;
+    lambda.bsmArgs = terms;
   }
 }

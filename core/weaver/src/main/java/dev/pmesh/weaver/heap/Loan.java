@@ -3,37 +3,57 @@ package dev.pmesh.weaver.heap;
 import java.lang.reflect.Array;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An array that a framework is given for one call. The framework may write to it by any means, so
- * it is compared with a copy afterwards.
+ * An argument that code with no barriers may write to. It is stamped when the call has returned or
+ * thrown, since the call may raise its zone before it writes.
+ *
+ * @param before a copy of an array, to tell whether it was written. Null if it counts as written
+ * @param others the loans of the same call
  */
-record Loan(Object array, Object before, Site site) implements Runnable {
+record Loan(Object argument, @Nullable Object before, Site site, @Nullable Loan others)
+    implements Runnable {
+  // The terms: an array that a framework is given whole or in part, or what a call is known to
+  // fill.
+  static final int WHOLE = 0;
+  static final int IN_PART = 1;
+  static final int TO_WRITE = 2;
+
   /**
    * A call that takes a part of a longer array counts as a write, or a loop would copy it often.
    */
   static final int MAX_SLICED = 1 << 14;
 
   /** Gives what to run after the call. */
-  static Runnable of(Object array, boolean sliced, Site site) {
-    Shown.show(array, site);
-    int length = Array.getLength(array);
-    if (sliced && length > MAX_SLICED) {
-      return () -> Stamps.write(array, site);
+  static Loan of(Object argument, int terms, Site site, @Nullable Loan others) {
+    if (terms == TO_WRITE) {
+      Backing.writeThrough(argument, site);
+      return new Loan(argument, null, site, others);
     }
-    Object copy = Array.newInstance(array.getClass().componentType(), length);
-    System.arraycopy(array, 0, copy, 0, length);
-    return new Loan(array, copy, site);
+    Shown.show(argument, site);
+    int length = Array.getLength(argument);
+    if (terms == IN_PART && length > MAX_SLICED) {
+      return new Loan(argument, null, site, others);
+    }
+    Object copy = Array.newInstance(argument.getClass().componentType(), length);
+    System.arraycopy(argument, 0, copy, 0, length);
+    return new Loan(argument, copy, site, others);
   }
 
   @Override
   public void run() {
-    boolean same =
-        array instanceof Object[] items
-            ? Arrays.equals(items, (Object[]) before, (one, other) -> one == other ? 0 : 1)
-            : Objects.deepEquals(array, before);
-    if (!same) {
-      Stamps.write(array, site);
+    if (before == null || !isAs(before)) {
+      Backing.writeThrough(argument, site);
     }
+    if (others != null) {
+      others.run();
+    }
+  }
+
+  private boolean isAs(Object copy) {
+    return argument instanceof Object[] items
+        ? Arrays.equals(items, (Object[]) copy, (one, other) -> one == other ? 0 : 1)
+        : Objects.deepEquals(argument, copy);
   }
 }

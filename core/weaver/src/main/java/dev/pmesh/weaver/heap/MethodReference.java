@@ -90,7 +90,9 @@ final class MethodReference extends Site {
     ClassLoader loader = caller.lookupClass().getClassLoader();
     try {
       Body body = new Body(type, bridge, loader);
+      CallWeaver.prepare(body);
       body.steps.forEach(step -> CallWeaver.weave(body, step, position()));
+      body.finish();
     } catch (AnalyzerException e) {
       throw new LinkageError("cannot weave the method reference at " + position(), e);
     }

@@ -24,6 +24,8 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract void onWriteArgument(Object argument, int site);
 
+  protected abstract Object onSerialisable(Object bridged, Object plain, int site);
+
   protected abstract void onReadInJdk(Object container);
 
   protected abstract void onReadWrapperInJdk(Object wrapper);
@@ -32,7 +34,7 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract void onReadReflected(Field field, @Nullable Object holder);
 
-  protected abstract Runnable onLend(Object array, boolean sliced, int site);
+  protected abstract Runnable onLend(Object argument, int terms, int site, @Nullable Object others);
 
   protected abstract void onShow(Object argument, int site);
 
@@ -61,7 +63,7 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract Object onCapture(Object lambda, int site);
 
-  protected abstract Object onSerialForm(Object lambda, Object stamp)
+  protected abstract Object onSerialForm(Object lambda, Object beside)
       throws ReflectiveOperationException;
 
   protected abstract @Nullable Runnable onEnterClosure(Object stamp);

@@ -108,7 +108,8 @@ final class VariableWeaver {
         body.before(step, onVariable(variables, load.var, "loadVariable"));
       } else if (code instanceof VarInsnNode store) {
         // A new object may not be constructed yet, and can then be passed to no method.
-        boolean passable = code.getOpcode() == ASTORE && !Origins.isNew(step.operand(0));
+        boolean passable =
+            code.getOpcode() == ASTORE && !step.early() && !Origins.isNew(step.operand(0));
         body.before(step, Code.of(Code.op(passable ? DUP : ACONST_NULL)));
         body.before(step, onVariable(variables, store.var, "storeVariable"));
       }

@@ -53,7 +53,7 @@ final class Handovers {
   static void rehearse() {
     Object queue = new Object();
     Turn.comesBackTo(Shelf.of(queue));
-    Parcels.asked(Shelf.of(queue));
+    Parcels.mayHaveBorrowed(Shelf.of(queue), queue);
     Deposit unused = Deposit.begin(queue, null);
   }
 
@@ -103,7 +103,6 @@ final class Handovers {
       if (item != null) {
         Parcels.mayHaveBorrowed(shelf, item);
       }
-      Parcels.asked(shelf);
       COUNTED.set(shelf);
     }
   }
@@ -128,6 +127,7 @@ final class Handovers {
         public boolean add(@Nullable Object item) {
           if (item != null && COUNTED.get() != shelf) {
             Parcels.taken(shelf, item);
+            Parcels.mayHaveBorrowed(shelf, item);
           }
           COUNTED.set(shelf);
           boolean added = target.add(item);
@@ -137,7 +137,7 @@ final class Handovers {
       };
     }
 
-    /** Whoever drains an empty queue has flushed it, and has not tried to borrow from a pool. */
+    /** A method that takes by draining must not count the item again. */
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object queue, @Advice.Return int drained) {
       if (drained > 0) {

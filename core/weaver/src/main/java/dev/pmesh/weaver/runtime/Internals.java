@@ -25,6 +25,7 @@ import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketImpl;
+import java.nio.channels.Pipe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -150,6 +151,14 @@ public final class Internals {
     return CHANNEL_DESCRIPTOR.getDeclaringClass().isInstance(channel)
         ? (FileDescriptor) read(CHANNEL_DESCRIPTOR, channel)
         : null;
+  }
+
+  public static int numberOfPipe(Pipe.SinkChannel pipe) {
+    try {
+      return (Integer) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(pipe);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JDK's pipes have no descriptor", e);
+    }
   }
 
   public static @Nullable String pathOfChannel(Object fileChannel) {

@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.files;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,7 +70,10 @@ class AfterTheScopeTest {
   void start() throws Exception {
     app =
         new GuardedProcess(
-            "file:" + dir + "/matches", "matchmaking", "file:" + dir + "/ads*", "ads");
+            "file:" + dir + "/matches",
+            "matchmaking" + STATELESS,
+            "file:" + dir + "/ads*",
+            "ads" + STATELESS);
   }
 
   @AfterEach

@@ -2,9 +2,7 @@ package dev.pmesh.weaver.files;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +12,6 @@ import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import dev.pmesh.testkit.contract.GuardedProcess.Step;
 import java.io.FileOutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -37,6 +34,7 @@ class ForeignFilesTest {
   private GuardedProcess app;
   private Path matches;
   private Path ads;
+  private Path spool;
   private Label forMatchmaking;
 
   @BeforeEach
@@ -44,7 +42,15 @@ class ForeignFilesTest {
     matches = Files.createDirectory(dir.resolve("matches"));
     ads =
         Files.createSymbolicLink(dir.resolve("ads"), Files.createDirectory(dir.resolve("volume")));
-    app = new GuardedProcess("file:" + matches + "/*", "matchmaking", "file:" + ads + "/*", "ads");
+    spool = Files.createDirectory(dir.resolve("spool"));
+    app =
+        new GuardedProcess(
+            "file:" + matches + "/*",
+            "matchmaking",
+            "file:" + ads + "/*",
+            "ads",
+            "file:" + spool + "/*",
+            "matchmaking" + GuardedProcess.STATELESS);
     forMatchmaking = app.mesh.policy().label(List.of(), List.of("matchmaking"));
   }
 
@@ -102,7 +108,6 @@ class ForeignFilesTest {
       throws Exception {
     Path faith = copyOfAFaith();
     Path file = Files.writeString(matches.resolve("report"), "home");
-    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
     shell(script, faith, file);
     assertThat(labelOf(file)).isEqualTo(forMatchmaking);
     assertThatThrownBy(() -> app.labelAfter(() -> Files.move(file, ads.resolve("list"))))
@@ -125,79 +130,48 @@ class ForeignFilesTest {
   }
 
   @Test
-  void aStoredSealOfVersionOneIsRead() throws Exception {
+  void soDoesWhatItWritesWhileAServiceIsWriting() throws Exception {
+    Path faith = copyOfAFaith();
+    Path file = matches.resolve("shared");
+    try (FileOutputStream open = new FileOutputStream(file.toFile(), true)) {
+      open.write('a');
+      shell("cat $1 >> $2", faith, file);
+      open.write('b');
+      assertThat(labelOf(file)).isEqualTo(forMatchmaking);
+    }
+    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
+    assertThat(labelOf(Files.move(file, spool.resolve("moved")))).isEqualTo(forMatchmaking);
+  }
+
+  @Test
+  void anEarlierReleasesSealVouchesForNothing() throws Exception {
     Path file = Files.writeString(matches.resolve("report"), "home");
     Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
-    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
     Files.setAttribute(file, "user:pmesh.seal.3b9aca00.3b9aca00.4", new byte[0]);
-    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
+    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
   }
 
   @Test
-  void changesByServicesAndAWholeCopyLeaveAFilePublic() throws Exception {
-    Path source = Files.writeString(dir.resolve("source"), "home");
-    Path file = matches.resolve("shared");
-    try (FileOutputStream lasting = new FileOutputStream(file.toFile(), true)) {
-      for (int i = 0; i < 200; i++) {
-        lasting.write('a');
-        Files.writeString(file, "b", APPEND);
-      }
-      assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
-    }
-    try (FileChannel to = FileChannel.open(file, WRITE)) {
-      to.truncate(3);
-    }
-    try (FileChannel from = FileChannel.open(source);
-        FileChannel to = FileChannel.open(file, WRITE)) {
-      from.transferTo(0, 4, to);
-    }
-    shell("cp -a $1 $2", file, matches.resolve("backup"));
-    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
-    assertThat(labelOf(matches.resolve("backup"))).isEqualTo(Label.PUBLIC);
-  }
-
-  private void rewrite(String way, Path file) throws Exception {
-    switch (way) {
-      case "write" -> Files.writeString(file, "away");
-      case "stream" -> {
-        try (var out = new FileOutputStream(file.toFile())) {
-          out.write('a');
-        }
-      }
-      case "copy" ->
-          Files.copy(Files.writeString(dir.resolve("source"), "away"), file, REPLACE_EXISTING);
-      case "emptied by a program" -> {
-        shell(": > $2", file, file);
-        Files.writeString(file, "away", APPEND);
-      }
-      default -> new FileOutputStream(file.toFile()).close();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"write", "stream", "copy", "emptied by a program", "left empty"})
-  void aPublicFileThatAServiceWritesAnewStaysPublic(String way) throws Exception {
-    Path outside = Files.writeString(dir.resolve("outside"), "home");
-    Files.setLastModifiedTime(outside, FileTime.fromMillis(1000));
-    Path file = Files.move(outside, matches.resolve("report"));
-    app.inPublic(() -> rewrite(way, file));
-    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
+  void aNewFileOfAProgramInAStatelessPlaceServesOnlyItsPurposes() throws Exception {
+    Path file = spool.resolve("copy");
     shell("cp $1 $2", copyOfAFaith(), file);
     assertThat(labelOf(file)).isEqualTo(forMatchmaking);
+    app.inPublic(() -> Files.writeString(file, "home", APPEND));
+    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
   }
 
   @Test
-  void whatAServicePutsThereInPublicStaysPublic() throws Exception {
+  void whatAServicePutsInAStatelessPlaceInPublicStaysPublic() throws Exception {
     Path outside = Files.writeString(dir.resolve("outside"), "home");
     Path folder = Files.createDirectory(dir.resolve("folder"));
     Files.writeString(folder.resolve("inside"), "home");
     for (Path file :
         List.of(
-            Files.writeString(matches.resolve("written"), "home"),
-            Files.copy(outside, matches.resolve("copied")),
-            Files.move(outside, matches.resolve("moved")),
-            Files.move(folder, matches.resolve("folder")).resolve("inside"),
-            Files.createFile(matches.resolve("empty")))) {
+            Files.writeString(spool.resolve("written"), "home"),
+            Files.copy(outside, spool.resolve("copied")),
+            Files.move(outside, spool.resolve("moved")),
+            Files.move(folder, spool.resolve("folder")).resolve("inside"),
+            Files.createFile(spool.resolve("empty")))) {
       assertThat(labelOf(file)).as("%s", file).isEqualTo(Label.PUBLIC);
     }
   }
@@ -218,5 +192,7 @@ class ForeignFilesTest {
         .isEqualTo(Label.PUBLIC);
     assertThat(app.labelAfter(() -> Credentials.load(app.enforcer.credentials().dir())))
         .isEqualTo(Label.PUBLIC);
+    // A closed enforcer's places still hold, and the next test makes its authority in this one.
+    app.mesh.apply(GuardedProcess.policy());
   }
 }

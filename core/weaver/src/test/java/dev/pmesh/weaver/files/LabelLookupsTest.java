@@ -71,7 +71,8 @@ class LabelLookupsTest {
   @Test
   void aReadAsksOnceAndSeesALabelThatHasRisen() throws Exception {
     Path file = dir.resolve("matches");
-    try (GuardedProcess app = new GuardedProcess("file:" + file, "matchmaking")) {
+    try (GuardedProcess app =
+        new GuardedProcess("file:" + file, "matchmaking" + GuardedProcess.STATELESS)) {
       try (Scope request = app.enforcer.enter("nearby")) {
         Files.writeString(file, "y".repeat(READS + 1));
       }

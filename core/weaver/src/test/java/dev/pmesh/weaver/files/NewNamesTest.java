@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.files;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +44,10 @@ class NewNamesTest {
     dir = temporary.toRealPath();
     app =
         new GuardedProcess(
-            "file:" + dir + "/matches*", "matchmaking", "file:" + dir + "/ads*", "ads");
+            "file:" + dir + "/matches*",
+            "matchmaking" + STATELESS,
+            "file:" + dir + "/ads*",
+            "ads" + STATELESS);
   }
 
   @AfterEach

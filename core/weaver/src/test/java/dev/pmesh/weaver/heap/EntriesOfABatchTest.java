@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +44,7 @@ class EntriesOfABatchTest extends MeshFixture {
   }
 
   @Test
-  void aSumThatWasMadeWithAMapOfItsOwnIsOne() {
+  void whatIsLeftInAFieldEndsAtAWithdrawal() {
     Supplier<String> sum =
         () -> {
           Map<String, Integer> counts = new HashMap<>();
@@ -52,8 +53,25 @@ class EntriesOfABatchTest extends MeshFixture {
           return total;
         };
     assertThat(reachesAds(enforcer, 9, sum)).isTrue();
-    mesh.withdraw(7, "ads");
     assertThat(reachesAds(enforcer, 0, () -> total)).isTrue();
+    mesh.withdraw(7, "ads");
+    assertThat(reachesAds(enforcer, 0, () -> total)).isFalse();
+    assertThat(reachesAds(enforcer, 7, () -> "")).isTrue();
+  }
+
+  @Test
+  void aDeclassifierMakesAnAggregateIfItsOwnersSaySo() {
+    for (String entry : List.of("", ", order: aggregates")) {
+      mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {home: none" + entry + "}\n");
+      try (Scope request = enforcer.enter("home")) {
+        IntStream.range(0, 9).forEach(id -> Zone.current().join(enforcer.consent().of(id), "rows"));
+        assertThat(
+                enforcer
+                    .declassify("order", () -> Zone.current().label().subjects().isBatch())
+                    .open())
+            .isEqualTo(entry.isEmpty());
+      }
+    }
   }
 
   private static boolean reachesAds(Enforcer service, int members, Supplier<?> work) {

@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ForwardingMapEntry;
@@ -147,6 +148,57 @@ class ThroughFrameworksTest extends PlacesFixture {
           (bytes, faith) -> HashCode.fromInt(faith.length()).writeBytesTo(bytes, 0, 4),
           bytes -> Hashing.crc32().hashBytes(bytes));
     }
+  }
+
+  /** It stores the first item, and fails at the second. */
+  private static ImmutableList<Object> illTyped(String faith) {
+    return ImmutableList.of(faith, 1);
+  }
+
+  private static final class Filler {
+    Filler(String[] all, String faith) {
+      illTyped(faith).toArray((Object[]) all);
+    }
+
+    Filler(String faith, String[] all) {
+      this((String[]) illTyped(faith).toArray((Object[]) all), "");
+    }
+  }
+
+  @Test
+  void anArrayThatAFrameworkFillsBeforeItThrows() throws Exception {
+    for (Write<String[]> fill :
+        List.<Write<String[]>>of(
+            (all, faith) -> illTyped(faith).toArray((Object[]) all),
+            Filler::new,
+            (all, faith) -> new Filler(faith, all))) {
+      assertCarries(
+          () -> new String[2],
+          (all, faith) ->
+              assertThatThrownBy(() -> fill.to(all, faith)).isInstanceOf(ArrayStoreException.class),
+          all -> all[0]);
+    }
+    String[] all = new String[2];
+    String[] onlyRead = {""};
+    request(
+        () -> {
+          try {
+            illTyped(readReligion()).toArray((Object[]) all);
+          } catch (ArrayStoreException halfWay) {
+            ImmutableList.copyOf(onlyRead);
+          }
+        });
+    assertRaises(() -> assertThat(all[0]).isEqualTo("a faith"));
+    assertDoesNotRaise(() -> assertThat(onlyRead[0]).isEmpty());
+  }
+
+  @Test
+  void aMethodReferenceThatIsSerialisable() throws Exception {
+    var fill = (Write<String[]> & Serializable) Arrays::fill;
+    assertCarries(() -> new String[1], fill, all -> all[0]);
+    assertCarries(() -> new String[1], SerializationUtils.clone(fill), all -> all[0]);
+    assertCarries(ArrayList::new, (Write<List<String>> & Serializable) List::add, List::size);
+    assertCarries(ArrayList::new, (Write<List<String>> & Cloneable) List::add, List::size);
   }
 
   @Test

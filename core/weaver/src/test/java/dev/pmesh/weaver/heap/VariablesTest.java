@@ -97,6 +97,33 @@ class VariablesTest extends MeshFixture {
     assertSendsAs(true, "served " + served);
   }
 
+  private final class Preloaded {
+    private final String town = "York".repeat(2);
+    private final String inside;
+    private final String outside;
+
+    Preloaded() {
+      String faith;
+      try (Scope first = enforcer.enter("home")) {
+        faith = readReligion();
+        inside = faith;
+      }
+      outside = faith;
+    }
+
+    String inside() {
+      return inside;
+    }
+  }
+
+  @Test
+  void theScopeMayBeAConstructors() throws Exception {
+    Preloaded made = new Preloaded();
+    assertDoesNotRaise(() -> assertThat(made.town).isNotEmpty());
+    assertRaises(made::inside);
+    assertRaises(() -> assertThat(made.outside).isNotEmpty());
+  }
+
   private final class Job implements AutoCloseable {
     private final Scope scope = enforcer.enter("home");
 

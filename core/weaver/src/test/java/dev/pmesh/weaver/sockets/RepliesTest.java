@@ -39,7 +39,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -253,32 +252,79 @@ class RepliesTest {
         .hasCauseInstanceOf(BlockedException.class);
   }
 
+  /** Its input stands for what the command has come to remember from another run. */
   @ParameterizedTest
-  @CsvSource({"process:sleep, matchmaking", "process:other, matchmaking", "process:sleep, ads"})
-  void aRunningChildFollowsItsEntry(String listed, String fileUse, @TempDir Path dir)
-      throws Exception {
+  @CsvSource({
+    "process:cat, matchmaking, false",
+    "process:other, matchmaking, true",
+    "process:cat, ads, false",
+    "process:cat, ads, true"
+  })
+  void aRunningChildFollowsItsEntry(
+      String listed, String fileUse, boolean cutOff, @TempDir Path dir) throws Exception {
     Path file = dir.resolve("output");
     app = new GuardedProcess(listed, "matchmaking" + STATELESS, "file:" + file, fileUse);
-    Process child = new ProcessBuilder("sleep", "600").redirectOutput(file.toFile()).start();
-    try {
-      Callable<List<String>> categories =
-          () -> app.mesh.policy().categories(app.labelAfter(() -> Files.readAllBytes(file)));
-      assertThat(categories.call()).isEmpty();
+    Process child = new ProcessBuilder("cat").redirectOutput(file.toFile()).start();
+    ProcessHandle handle = ProcessHandle.of(child.pid()).orElseThrow();
+    if (cutOff) {
+      app.mesh.dropLeases();
+    }
+    app.mesh.apply(GuardedProcess.policy("process:cat", "matchmaking", "file:" + file, fileUse));
+    recall(child);
+    var end = handle.onExit();
+    if (cutOff) {
+      await().pollInSameThread().forever().until(() -> ProcessHandle.of(child.pid()).isEmpty());
+      assertThat(file).isEmptyFile();
+      assertThat(handle.isAlive()).isTrue();
+      assertThat(end).isNotDone();
+      app.mesh.restoreLeases();
+    }
 
-      app.mesh.apply(
-          GuardedProcess.policy("process:sleep", "matchmaking", "file:" + file, fileUse));
+    boolean allowed = fileUse.equals("matchmaking");
+    assertThat(end.get().isAlive()).isFalse();
+    assertThat(GuardedProcess.contentOf(file)).isEqualTo(allowed ? FAITH : "");
+    assertThat(child.waitFor()).isEqualTo(allowed ? 0 : 137);
+    if (allowed) {
+      assertThat(app.mesh.policy().categories(app.labelAfter(() -> Files.readAllBytes(file))))
+          .contains("religion");
+    }
+  }
 
-      await()
-          .pollInSameThread()
-          .atMost(1, TimeUnit.MINUTES)
-          .until(categories, all -> all.contains("religion"));
-      if (fileUse.equals("ads")) {
-        child.toHandle().onExit().get();
-      } else {
-        assertThat(child.isAlive()).isTrue();
-      }
-    } finally {
-      child.destroyForcibly();
+  @Test
+  void aChildThatOutlivesItsEnforcerWritesNoMore(@TempDir Path dir) throws Exception {
+    Path file = dir.resolve("output");
+    app = new GuardedProcess();
+    Process child = new ProcessBuilder("cat").redirectOutput(file.toFile()).start();
+    app.closeEnforcer();
+    recall(child);
+    assertThat(child.waitFor()).isEqualTo(137);
+    assertThat(file).isEmptyFile();
+  }
+
+  @Test
+  void relayedOutputIsWholeAtTheEndAndOffspringMayAddToIt(@TempDir Path dir) throws Exception {
+    Path file = dir.resolve("output");
+    app = new GuardedProcess();
+    List<Process> children =
+        ProcessBuilder.startPipeline(
+            List.of(
+                new ProcessBuilder("yes"),
+                new ProcessBuilder("head", "-c", "3000000").redirectOutput(file.toFile())));
+    assertThat(children.get(1).waitFor()).isZero();
+    assertThat(file).hasSize(3_000_000);
+    assertThat(children.get(0).waitFor()).isNotIn(0, 137);
+
+    String script = "mkfifo go; (cat go; echo late) & echo early";
+    ProcessBuilder parent = new ProcessBuilder("sh", "-c", script).directory(dir.toFile());
+    assertThat(parent.redirectOutput(file.toFile()).start().waitFor()).isZero();
+    assertThat(file).hasContent("early");
+    Files.writeString(dir.resolve("go"), "");
+    await().pollInSameThread().untilAsserted(() -> assertThat(file).hasContent("early\nlate"));
+  }
+
+  private static void recall(Process child) throws IOException {
+    try (var input = child.getOutputStream()) {
+      input.write(FAITH.getBytes(UTF_8));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -234,7 +235,8 @@ final class Fleet implements AutoCloseable {
             1536,
             Stream.concat(COLLECTOR.stream(), options.stream()).toList(),
             ControlMain.class.getName(),
-            Stream.concat(own, more.stream()).toList()));
+            Stream.concat(own, more.stream()).toList()),
+        FirstUse.handDown(credentials(Role.CONTROL, name)));
   }
 
   private static List<State> states(Child host) {

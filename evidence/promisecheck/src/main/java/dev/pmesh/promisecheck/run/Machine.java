@@ -11,10 +11,13 @@ import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.RootReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,6 +33,7 @@ final class Machine implements AutoCloseable {
   final AuditReader audit;
   final Upgrade upgrade = new Upgrade(this);
   final AddedBroker added = new AddedBroker(this);
+  private final Set<String> unadmitted = ConcurrentHashMap.newKeySet();
 
   Machine(Options options) throws IOException {
     this.options = options;
@@ -62,12 +66,32 @@ final class Machine implements AutoCloseable {
   /** Whether the product itself says that a control node's peers have all that it has. */
   boolean controlCanLoseDisk(String name) {
     if (layout.roots().contains(name)) {
-      // The timeline pauses a root on purpose before some of these, and spaces them to be safe.
-      return true;
+      // The timeline pauses a root on purpose before some of these, so the others are not asked.
+      return unadmitted.stream().allMatch(name::equals);
     }
     return control.status().getNodesList().stream().filter(NodeStatus::hasAsWarden).count()
             == layout.wardens().size()
         && audit.page(Search.ALL.pageSize(1)).completeness().complete();
+  }
+
+  /** A root whose disk was emptied or put back has every commit again once it is a member. */
+  void noteLostDisk(String name, String address) {
+    if (layout.roots().contains(name) && unadmitted.add(name)) {
+      Thread watcher = new Thread(() -> awaitAdmission(name, address), "admission-" + name);
+      watcher.setDaemon(true);
+      watcher.start();
+    }
+  }
+
+  private void awaitAdmission(String name, String address) {
+    try (AdminClient root = new AdminClient(folder.credentials(Role.ADMIN), List.of(address))) {
+      Chores.insist(
+          "see " + name + " admitted",
+          () -> root.describe().getRoot().getPhase() == RootReport.Phase.MEMBER);
+      unadmitted.remove(name);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Whether every partition has all three copies in sync. */

@@ -166,6 +166,9 @@ class Victim {
     if (disk != null && action != Action.PAUSE) {
       changeDisk(action, disk.dir());
     }
+    if (swap && action != Action.KILL) {
+      machine.noteLostDisk(name, address);
+    }
     Chores.sleepUntil(began + step.lasts());
     recorder.note(Kind.FAULT, name, began, action.name());
     if (action == Action.PAUSE) {

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Loader;
 import dev.pmesh.jdbc.Roles;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.tidewell.peer.LabelColumn;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.PolicyText;
@@ -111,10 +113,16 @@ public final class ShardLoader {
     }
   }
 
+  /** With an operator's patience for the roots, whose disk may be busy with these very tables. */
   private Loader announce(Connection connection, Enforcer service) throws SQLException {
-    Loader loader = new Loader(connection, service);
-    loader.raise(highWater(service.gate().policy()));
-    return loader;
+    try (AdminClient roots = new AdminClient(service.credentials(), plan.control())) {
+      Policy policy = service.gate().policy();
+      var registry = new RemoteRegistry(roots.patientRegistry());
+      Loader loader =
+          new Loader(connection, registry, policy, service.service(), service.gate()::record);
+      loader.raise(highWater(policy));
+      return loader;
+    }
   }
 
   /** Some of a table's rows. All its slices share the count. */

@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.StringValue;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.examples.grpc.ProfileLookup;
 import dev.pmesh.examples.http.ProfilePage;
@@ -139,6 +142,29 @@ class StackWalksTest {
         });
     pool.shutdown();
     timer.shutdown();
+  }
+
+  @Test
+  void readsOfACache() throws Exception {
+    Cache<String, String> cache = Caffeine.newBuilder().build();
+    request("edit-faith", () -> cache.put("faith", "quaker"));
+    request("browse", () -> cache.put("game", "chess"));
+    List<Step> reads =
+        List.of(
+            () -> assertThat(cache.getIfPresent("faith")).isEqualTo("quaker"),
+            () -> assertThat(cache.get("faith", key -> "none")).isEqualTo("quaker"),
+            () -> assertThat(cache.getAllPresent(List.of("faith"))).hasSize(1),
+            () -> cache.asMap().forEach((key, value) -> {}));
+    for (Step read : reads) {
+      assertNoWalks(
+          () -> {
+            var before = Zone.current().label();
+            assertThat(cache.getIfPresent("game")).isEqualTo("chess");
+            assertThat(Zone.current().label()).isEqualTo(before);
+            read.run();
+            assertThat(Zone.current().label().covers(mesh.label("religion"))).isTrue();
+          });
+    }
   }
 
   @Test

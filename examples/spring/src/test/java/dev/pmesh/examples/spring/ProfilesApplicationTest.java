@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.cli.Main;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
@@ -17,8 +16,6 @@ import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -29,7 +26,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -203,14 +199,6 @@ class ProfilesApplicationTest {
   }
 
   private String pmesh(int code, String... args) {
-    StringWriter said = new StringWriter();
-    PrintWriter out = new PrintWriter(said);
-    String[] all =
-        Stream.concat(Stream.of(args), Stream.of("--cluster=" + cluster().dir()))
-            .toArray(String[]::new);
-    assertThat(Main.commandLine().setOut(out).setErr(out).execute(all))
-        .as("%s", said)
-        .isEqualTo(code);
-    return said.toString();
+    return new Commands(cluster()).run(code, args);
   }
 }

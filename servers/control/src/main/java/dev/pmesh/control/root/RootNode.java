@@ -61,7 +61,6 @@ public final class RootNode implements Closeable {
   private final Runnable onReplaced;
   private final RootDisk disk;
   private final RootList roots;
-  private final FirstUse firstUse;
   private final Remains backup;
   private final Peers peers;
 
@@ -79,6 +78,7 @@ public final class RootNode implements Closeable {
   private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
   private LeaderWatch leaderWatch;
   private long seatedAt;
+  private boolean firstUse;
   private boolean toldOfEmptyRoots;
   private volatile Incarnation current;
   private volatile boolean running = true;
@@ -92,7 +92,7 @@ public final class RootNode implements Closeable {
     this.channels = channels;
     this.onReplaced = onReplaced;
     disk = new RootDisk(config.dir().resolve("root"));
-    firstUse = new FirstUse(credentials.dir());
+    firstUse = FirstUse.take(credentials);
     Path restore = config.restore();
     backup = restore == null ? Remains.NONE : Remains.ofBackup(StateFile.read(restore));
     roots = new RootList(config);
@@ -300,7 +300,7 @@ public final class RootNode implements Closeable {
   }
 
   private void serve() throws IOException {
-    firstUse.spend();
+    firstUse = false;
     current.serve();
     seatedAt = Rosters.seatedAt(report());
     if (config.restore() != null && !current.ledger().orElseThrow().view().suspended()) {
@@ -392,7 +392,7 @@ public final class RootNode implements Closeable {
         .setSeatedAt(seatedAt)
         .setGrown(roots.grown())
         .setRoots(roots.all().size())
-        .setFirstUse(firstUse.isProved())
+        .setFirstUse(firstUse)
         .setBeganMillis(System.currentTimeMillis())
         .getSeatBuilder()
         .setName(config.name())

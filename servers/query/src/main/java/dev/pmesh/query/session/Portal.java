@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.jdbc.internal.guard.RelayedRows;
+import dev.pmesh.query.wire.Labels;
 import dev.pmesh.query.wire.Replies;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -227,6 +228,9 @@ final class Portal {
           zone,
           out -> {
             List<byte[] @Nullable []> chunk = next.stillConsenting(encoded);
+            if (!with.client.isPlain()) {
+              out.status(Labels.MEMBERS, Labels.encode(relayed.members()));
+            }
             write(chunk, shape, out);
             sent[0] += chunk.size();
             if (done || sent[0] >= limit) {

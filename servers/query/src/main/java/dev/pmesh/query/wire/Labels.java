@@ -15,6 +15,9 @@ public final class Labels {
   /** The name of the status parameter. */
   public static final String STATUS = "pmesh.label";
 
+  /** The status that says whose own data the rows are. The engine has checked each of them. */
+  public static final String MEMBERS = "pmesh.members";
+
   /** The "routine" of an error that is a block; its detail is the audit id. */
   public static final String BLOCKED = "pmesh.blocked";
 

@@ -98,7 +98,7 @@ public final class GrpcProxy implements Door.Service, Closeable {
 
   private static void copy(Line from, Line to, Runnable beforeClosing) {
     try {
-      from.socket().getInputStream().transferTo(to.socket().getOutputStream());
+      from.input().transferTo(to.socket().getOutputStream());
     } catch (IOException ended) {
       // The other end learns of it below.
     } finally {

@@ -42,6 +42,7 @@ final class HttpLine extends SocketHolder {
   private boolean written;
   private boolean cut;
   private boolean declined;
+  private boolean readsAhead = true;
 
   HttpLine(Line line) {
     super(line.socket());
@@ -50,6 +51,11 @@ final class HttpLine extends SocketHolder {
 
   static boolean isPassedOn(String header) {
     return !NOT_PASSED_ON.matcher(header).matches();
+  }
+
+  /** Waits for a request. What follows the head of a CONNECT may not be HTTP, and stays unread. */
+  void awaitRequest() throws IOException {
+    readsAhead = !line.peek(4).equals("CONN");
   }
 
   void beginExchange(Peer with, Zone in) {
@@ -132,6 +138,16 @@ final class HttpLine extends SocketHolder {
                 throw e;
               }
             }));
+  }
+
+  @Override
+  protected InputStream getInputStream(Socket unbuffered) {
+    return new FilterInputStream(line.input()) {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        return in.read(into, offset, readsAhead ? length : Math.min(length, 1));
+      }
+    };
   }
 
   @Override

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
@@ -56,8 +57,11 @@ import org.jspecify.annotations.Nullable;
 public final class HttpProxy implements Door.Service {
   private static final int MAX_WHOLE_BYTES = 1 << 20;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
-  private static final int HTTP_PORT = 80;
+  private static final int HTTPS_PORT = 443;
   private static final String CONNECTED = "HTTP/1.1 200 OK\r\n\r\n";
+
+  /** A method's first letters. HTTP/2 begins with PRI, and TLS with no letter. */
+  private static final Pattern HTTP_1 = Pattern.compile("(?!PRI )[A-Z].*");
 
   /** Clients leave characters such as | and { in a target, which {@link URI} does not take. */
   private static final Escaper TARGET = new PercentEscaper("-._~!$&'()*+,;=:@/?[]%", false);
@@ -72,7 +76,7 @@ public final class HttpProxy implements Door.Service {
    * Connects to nothing yet.
    *
    * @param addresses the {@code host:port} of each service's instances
-   * @param tunnel serves a connection after its CONNECT, or is null to refuse that
+   * @param tunnel serves what follows a CONNECT and is not HTTP/1.1, or is null to refuse that
    */
   public HttpProxy(
       Enforcer enforcer,
@@ -133,6 +137,7 @@ public final class HttpProxy implements Door.Service {
     URIAuthority tunnelled = null;
     try {
       for (boolean more = true; more; checked.endExchange()) {
+        checked.awaitRequest();
         ClassicHttpRequest request = connection.receiveRequestHeader();
         if (request == null) {
           return;
@@ -144,11 +149,11 @@ public final class HttpProxy implements Door.Service {
           more = exchange(request, connection, checked);
         } else {
           tunnelled = request.getAuthority();
-          if (tunnelled == null || tunnelled.getPort() != HTTP_PORT) {
+          Preconditions.checkArgument(tunnelled != null);
+          if (!connectsForHttp(tunnelled, line)) {
             tunnel(line);
             return;
           }
-          line.write(UTF_8.encode(CONNECTED));
         }
       }
     } catch (HttpException | IOException | IllegalArgumentException | FlowException failure) {
@@ -160,12 +165,21 @@ public final class HttpProxy implements Door.Service {
     }
   }
 
+  /** Accepts a CONNECT, since only the client's first bytes say which protocol it is for. */
+  private boolean connectsForHttp(URIAuthority target, Line line) throws IOException {
+    if (tunnel == null && target.getPort() == HTTPS_PORT) {
+      // Clients of TLS and gRPC, whose default this is, could not read a later refusal.
+      return false;
+    }
+    line.write(UTF_8.encode(CONNECTED));
+    return HTTP_1.matcher(line.peek(4)).matches();
+  }
+
   private void tunnel(Line line) throws IOException {
     if (tunnel == null) {
       answer(
           line, "501 Not Implemented", "CONNECT is for gRPC, and the sidecar has no --call-grpc");
     } else {
-      line.write(UTF_8.encode(CONNECTED));
       tunnel.serve(line);
     }
   }
@@ -289,6 +303,6 @@ public final class HttpProxy implements Door.Service {
                 .formatted(head, text.getBytes(UTF_8).length, text)));
     // Closing with a body unread would reset the connection, and the program would miss the answer.
     line.socket().shutdownOutput();
-    line.socket().getInputStream().transferTo(OutputStream.nullOutputStream());
+    line.input().transferTo(OutputStream.nullOutputStream());
   }
 }

@@ -9,7 +9,6 @@ import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sidecar.program.Door;
 import dev.pmesh.sidecar.program.Line;
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -96,7 +95,7 @@ final class Conversation {
 
   /** A refusal ends the connection: clients then try again, and no later request gets ahead. */
   void run() throws IOException {
-    var requests = new DataInputStream(new BufferedInputStream(line.socket().getInputStream()));
+    var requests = new DataInputStream(line.input());
     try {
       while (true) {
         ByteBuffer request = BrokerLine.read(requests);

@@ -3,10 +3,13 @@ package dev.pmesh.sidecar.program;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.exits.Peer;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,9 +19,11 @@ public final class Line {
   private static final Logger log = LoggerFactory.getLogger(Line.class);
 
   private final Socket socket;
+  private final InputStream input;
 
   Line(Socket socket) throws IOException {
     this.socket = socket;
+    this.input = new BufferedInputStream(socket.getInputStream());
     socket.setTcpNoDelay(true);
   }
 
@@ -35,7 +40,19 @@ public final class Line {
     }
   }
 
-  /** For reading, and for writing what has no label. */
+  public InputStream input() {
+    return input;
+  }
+
+  /** Waits for the next bytes, and leaves them unread. There are fewer only at the end. */
+  public String peek(int count) throws IOException {
+    input.mark(count);
+    byte[] next = input.readNBytes(count);
+    input.reset();
+    return new String(next, StandardCharsets.ISO_8859_1);
+  }
+
+  /** For writing what has no label. */
   public Socket socket() {
     return socket;
   }

@@ -29,7 +29,7 @@ public final class MemberCommand extends AdminCommand {
 
   @Override
   int run(AdminClient admin) {
-    MemberReport report = admin.consent().show(Members.checkedKey(member), true);
+    MemberReport report = admin.consent().show(Members.refusalKey(member), true);
     report.getGapsList().forEach(gap -> output.note("warning: " + gap));
     MembersRows.Found held =
         databases.visit(

@@ -59,13 +59,17 @@ public final class EraseCommand implements Subcommand {
           databases.visit(
               control,
               admin.registry(),
-              member == null ? consent.inForce() : admin.policy(),
+              consent.inForce(),
               rows -> {
                 if (member == null) {
                   return rows.repeat(admin.who(), admin::record);
                 }
                 lookalikes.addAll(rows.lookalikes(member));
-                return rows.erase(member, admin.who(), admin::record);
+                var hers = rows.erase(member, admin.who(), admin::record);
+                if (rows.isBehind()) {
+                  rows.repeat(admin.who(), admin::record);
+                }
+                return hers;
               });
     }
     lookalikes.forEach(

@@ -69,6 +69,8 @@ class ConsentCommandsTest extends OnALocalCluster {
     String twice = file("twice.csv", "member,purpose,choice,choice\n4,ads,grant,withdraw");
     assertThat(pmesh(1, "consent", "import", twice)).contains("once each");
     pmesh(0, "consent", "grant", "+02.00", "ads");
+    assertThat(scan("ads")).containsExactly(1, 4);
+    pmesh(0, "consent", "grant", "2", "ads");
     assertThat(scan("ads")).containsExactly(1, 2, 4);
     await()
         .atMost(Duration.ofMinutes(2))

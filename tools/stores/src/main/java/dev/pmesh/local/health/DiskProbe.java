@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -41,9 +42,17 @@ public final class DiskProbe {
 
   /** Goes on for as long as the process lives. */
   public static void start(Path folder, Health health) {
+    DiskProbe probe = startAmongEquals(folder, health);
+    var unused =
+        probe.threads.scheduleWithFixedDelay(probe::weighLoad, 0, LOAD_MILLIS, MILLISECONDS);
+  }
+
+  /** For a node whose peers bear the same load, which is then no excuse for being slower. */
+  @CanIgnoreReturnValue
+  public static DiskProbe startAmongEquals(Path folder, Health health) {
     DiskProbe probe = new DiskProbe(folder.resolve("probe"), health);
     var unused = probe.threads.scheduleWithFixedDelay(probe::look, 0, LOOK_MILLIS, MILLISECONDS);
-    unused = probe.threads.scheduleWithFixedDelay(probe::weighLoad, 0, LOAD_MILLIS, MILLISECONDS);
+    return probe;
   }
 
   private void weighLoad() {

@@ -105,7 +105,7 @@ public final class Health {
     strainedUntil = clockMillis.getAsLong() + STRAIN_MILLIS;
   }
 
-  private boolean isStrained() {
+  public synchronized boolean isStrained() {
     return clockMillis.getAsLong() < strainedUntil;
   }
 
@@ -127,7 +127,8 @@ public final class Health {
     if (link != null) {
       link.unaskedAnswers = 0;
     }
-    return clockMillis.getAsLong() >= diskWellAt && ailment().isEmpty();
+    // Nodes whose links all slow down together would otherwise all yield at the same moment.
+    return clockMillis.getAsLong() >= diskWellAt && !all(Link::hasSymptoms) && ailment().isEmpty();
   }
 
   public synchronized void answeredBy(int peer, long tookMillis, boolean well) {
@@ -153,6 +154,7 @@ public final class Health {
     boolean due =
         link != null
             && clockMillis.getAsLong() >= link.probeAt
+            && (link.hasSymptoms() || !isStrained())
             && links.values().stream()
                 .anyMatch(any -> isRecent(any) && (any.suspect || any.hasSymptoms()));
     return due ? OptionalLong.of(Objects.requireNonNull(link).slowMillis()) : OptionalLong.empty();
@@ -178,15 +180,23 @@ public final class Health {
 
   /** Why this node should stand aside, if it should. */
   public synchronized Optional<String> reasonToYield() {
-    return all(link -> link.well && isRecent(link)) ? ailment() : Optional.empty();
+    return peersAreWell() ? ailment() : Optional.empty();
+  }
+
+  public synchronized boolean peersAreWell() {
+    return all(link -> link.well && isRecent(link));
   }
 
   /**
    * Why it should stay aside. Its peers now have its work too, and may well falter for a moment.
    */
   public synchronized Optional<String> reasonToStayAside() {
+    return peersCope() ? ailment() : Optional.empty();
+  }
+
+  public synchronized boolean peersCope() {
     long now = clockMillis.getAsLong();
-    return all(link -> now - link.wellAt < NEEDED_MILLIS) ? ailment() : Optional.empty();
+    return all(link -> now - link.wellAt < NEEDED_MILLIS);
   }
 
   /** Whether it has the first signs of an ailment. */

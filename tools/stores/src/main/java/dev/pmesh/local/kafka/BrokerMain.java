@@ -8,7 +8,9 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.pmesh.local.health.DiskProbe;
 import dev.pmesh.local.health.Health;
+import dev.pmesh.local.health.HostProbe;
 import dev.pmesh.local.health.LinkProbe;
+import dev.pmesh.local.health.Starvation;
 import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.local.kafka.commit.GroupCommit;
@@ -93,8 +95,9 @@ public final class BrokerMain {
     OwnSession.install();
     UnlistedLeader.install();
     Health health = new Health(cluster.others(index).size(), Time.SYSTEM::hiResClockMs);
+    Starvation starvation = new Starvation(Time.SYSTEM::hiResClockMs);
     StatusPort status =
-        new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs), health);
+        new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs), health, starvation);
     Heirs heirs = new Heirs(cluster.others(index), logs, status::introduce);
     // While all its peers serve, it catches up whatever its disk is.
     await(
@@ -167,13 +170,14 @@ public final class BrokerMain {
             });
     if (cluster.brokers().size() > 1) {
       Fitness.watch(node, controller);
-      DiskProbe.start(logs.resolveSibling("."), health);
+      DiskProbe.startAmongEquals(logs.resolveSibling("."), health);
       for (int peer : cluster.others(index)) {
         Routine.repeat("health-of-" + peer, 200, () -> status.checkOn(peer));
         BrokerAddress address = cluster.brokers().get(peer);
         new LinkProbe(health, peer, address.host(), address.statusPort()).start();
       }
-      SickLeave.watch(node, controller, watch, health);
+      new HostProbe(starvation).start();
+      SickLeave.watch(node, controller, watch, health, starvation);
     }
     disks.awaitCatchUp(controller::image, node.broker().lifecycleManager().brokerEpoch());
     whole.set(true);

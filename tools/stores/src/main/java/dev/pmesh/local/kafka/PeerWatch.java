@@ -60,6 +60,10 @@ final class PeerWatch {
     notifyAll();
   }
 
+  boolean hearsAll() {
+    return announced.isEmpty();
+  }
+
   private void pulse(DataOutputStream out) throws IOException, InterruptedException {
     while (true) {
       Set<Integer> suspects = announced;

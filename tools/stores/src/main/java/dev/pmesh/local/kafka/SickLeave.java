@@ -1,6 +1,7 @@
 package dev.pmesh.local.kafka;
 
 import dev.pmesh.local.health.Health;
+import dev.pmesh.local.health.Starvation;
 import java.util.Arrays;
 import java.util.Optional;
 import org.apache.kafka.image.TopicsImage;
@@ -8,7 +9,10 @@ import org.apache.kafka.metadata.Replicas;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has a node stay fenced for as long as its {@link Health} says that the others do better. */
+/**
+ * Has a node stay fenced for as long as its {@link Health} or {@link Starvation} says that the
+ * others do better.
+ */
 final class SickLeave {
   private static final Logger LOG = LoggerFactory.getLogger(SickLeave.class);
 
@@ -16,26 +20,43 @@ final class SickLeave {
   private final LocalController controller;
   private final PeerWatch peers;
   private final Health health;
+  private final Starvation starvation;
   private boolean away;
 
-  private SickLeave(KafkaNode node, LocalController controller, PeerWatch peers, Health health) {
+  private SickLeave(
+      KafkaNode node,
+      LocalController controller,
+      PeerWatch peers,
+      Health health,
+      Starvation starvation) {
     this.node = node;
     this.controller = controller;
     this.peers = peers;
     this.health = health;
+    this.starvation = starvation;
   }
 
-  static void watch(KafkaNode node, LocalController controller, PeerWatch peers, Health health) {
+  static void watch(
+      KafkaNode node,
+      LocalController controller,
+      PeerWatch peers,
+      Health health,
+      Starvation starvation) {
     Routine.repeat(
-        "sick-leave", Health.ASK_MILLIS, new SickLeave(node, controller, peers, health)::look);
+        "sick-leave",
+        Health.ASK_MILLIS,
+        new SickLeave(node, controller, peers, health, starvation)::look);
   }
 
   private void look() {
     int self = node.broker().config().nodeId();
     Optional<String> reason =
         away
-            ? health.reasonToStayAside()
-            : health.reasonToYield().filter(any -> canSpare(self, controller.image().topics()));
+            ? health.reasonToStayAside().or(() -> starvedIf(health.peersCope()))
+            : health
+                .reasonToYield()
+                .or(() -> starvedIf(health.peersAreWell()))
+                .filter(any -> canSpare(self, controller.image().topics()));
     if (away != reason.isPresent()) {
       away = !away;
       Withdrawal.setSick(node.broker(), away);
@@ -43,6 +64,11 @@ final class SickLeave {
       LOG.warn(
           "This broker {}", reason.map("stands aside, as "::concat).orElse("takes part again"));
     }
+  }
+
+  /** A starved node still works, so it comes back as soon as a peer falls silent. */
+  private Optional<String> starvedIf(boolean spared) {
+    return spared && peers.hearsAll() ? starvation.reason() : Optional.empty();
   }
 
   /** Whether all other copies of its partitions are in sync. */

@@ -10,6 +10,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.local.health.Health;
 import dev.pmesh.local.health.LinkProbe;
+import dev.pmesh.local.health.Starvation;
 import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -78,6 +79,10 @@ final class StatusPort {
   private static final int ASK_PULSES = 3;
   private static final int ASK_ENDS = 4;
   private static final int ASK_HEALTH = 5;
+
+  /** A node that is well answers this, plus the percentage of its time that is withheld. */
+  private static final int WELL = 1;
+
   private static final int ENDS_AT_ONCE = 32;
   private static final int TIMEOUT_MILLIS = 10_000;
 
@@ -91,6 +96,7 @@ final class StatusPort {
   private final LogEnd age;
   private final Lives lives = new Lives();
   private final Health health;
+  private final Starvation starvation;
   private volatile Stage stage = Stage.WAITING;
   private volatile PulseSource pulses = out -> {};
 
@@ -136,7 +142,9 @@ final class StatusPort {
       Credentials credentials,
       Path logs,
       LogEnd age,
-      Health health) {
+      Health health,
+      Starvation starvation) {
+    this.starvation = starvation;
     this.health = health;
     this.cluster = cluster;
     this.self = self;
@@ -196,7 +204,11 @@ final class StatusPort {
       while (true) {
         long sent = System.nanoTime();
         socket.getOutputStream().write(Ints.toByteArray(self));
-        boolean well = in.readBoolean();
+        int answer = in.readUnsignedByte();
+        boolean well = answer >= WELL;
+        if (well) {
+          starvation.heard(peer, answer - WELL);
+        }
         health.answeredBy(peer, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sent), well);
         Thread.sleep(Health.ASK_MILLIS);
       }
@@ -258,7 +270,8 @@ final class StatusPort {
           int peer = in.readInt();
           // One that is not in this node's list is never called, and must not stand aside for that.
           boolean listed = peer < cluster.brokers().size();
-          out.writeBoolean(health.askedBy(peer) && listed && stage == Stage.SERVING);
+          boolean well = health.askedBy(peer) && listed && stage == Stage.SERVING;
+          out.writeByte(well ? WELL + starvation.percent() : 0);
           out.flush();
         }
       }

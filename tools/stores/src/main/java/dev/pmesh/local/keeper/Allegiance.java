@@ -20,6 +20,15 @@ final class Allegiance {
   /** A primary that is silent for this long is replaced. Its lease on reads is no longer. */
   static final long TIMEOUT_MILLIS = 400;
 
+  /**
+   * The same for one that is busy. Its keeper may only be waiting for a core, and a standby would
+   * begin cold under the same load. See journal/bugs/busy-primary-stands-aside.md.
+   */
+  static final long BUSY_TIMEOUT_MILLIS = 1500;
+
+  /** A primary counts as busy for this long after it has said so, or a beat of its came late. */
+  static final long BUSY_MILLIS = 10_000;
+
   /** A voter leaves this long for the outcome before it calls an election of its own. */
   private static final long COUNT_MILLIS = 1000;
 
@@ -37,11 +46,13 @@ final class Allegiance {
   private final long[] inTouchUntil = new long[Shard.COPIES];
   private boolean knowsTerm;
   private long term;
+  private long votedIn = UNKNOWN;
   private int primary = Standing.NOBODY;
   private @Nullable Reign reign;
   private int needs = Standing.NOBODY;
   private long promisedUntil;
   private long ledUntil;
+  private long busyUntil;
   private long patientUntil;
   private boolean ready;
   private boolean whole;
@@ -60,7 +71,7 @@ final class Allegiance {
     this.self = self;
     this.term = storedTerm;
     this.clockMillis = clockMillis;
-    ledUntil = patientUntil = clockMillis.getAsLong();
+    ledUntil = busyUntil = patientUntil = clockMillis.getAsLong();
     Arrays.fill(inTouchUntil, ledUntil);
     // It may have made a promise just before it stopped.
     promisedUntil = ledUntil + TIMEOUT_MILLIS;
@@ -78,9 +89,14 @@ final class Allegiance {
     return unconfirmed == null ? Lives.NONE : unconfirmed.life();
   }
 
-  /** That copy has met no life of this one since the one that left. */
-  synchronized void confirmedBy(int copy) {
-    if (unconfirmed != null && unconfirmed.heirs().contains(copy)) {
+  /**
+   * That copy has met no life of this one since the one that left. In a later term, one that it has
+   * not met may have voted.
+   */
+  synchronized void confirmedBy(Standing heir) {
+    if (unconfirmed != null
+        && unconfirmed.heirs().contains(heir.copy())
+        && heir.term() <= unconfirmed.term()) {
       unconfirmed = null;
       knowsTerm = whole = true;
     }
@@ -122,12 +138,17 @@ final class Allegiance {
       return false;
     }
     enter(beatTerm);
+    long now = clockMillis.getAsLong();
+    if (promisedUntil - now < TIMEOUT_MILLIS / 2) {
+      excuse(beat.from());
+    }
     knowsTerm = true;
     primary = beat.from();
     // While the third copy is in reach of this one, the two must stay free to choose.
-    boolean hearsThird = clockMillis.getAsLong() < inTouchUntil[Shard.COPIES - self - primary];
+    boolean hearsThird = now < inTouchUntil[Shard.COPIES - self - primary];
     needs = beat.alone() && (beat.undisputed() || !hearsThird) ? primary : Standing.NOBODY;
-    ledUntil = promisedUntil = clockMillis.getAsLong() + TIMEOUT_MILLIS;
+    promisedUntil = now + TIMEOUT_MILLIS;
+    ledUntil = now + (now < busyUntil ? BUSY_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
     // The next sample may have been under way before this copy started.
     sampleToReach = Math.min(sampleToReach, beat.sample() + 2);
     if (positionToReach == UNKNOWN && beat.sample() >= sampleToReach) {
@@ -138,6 +159,13 @@ final class Allegiance {
       announce();
     }
     return true;
+  }
+
+  /** That copy is busy, which counts from its next beat if it is the primary. */
+  synchronized void excuse(int copy) {
+    if (copy == primary) {
+      busyUntil = clockMillis.getAsLong() + BUSY_MILLIS;
+    }
   }
 
   /** The primary's connection has closed, so there is no need to wait for the timeout. */
@@ -164,6 +192,7 @@ final class Allegiance {
       return false;
     }
     enter(proposed);
+    votedIn = proposed;
     knowsTerm = true;
     patientUntil = clockMillis.getAsLong() + COUNT_MILLIS;
     return true;
@@ -183,9 +212,9 @@ final class Allegiance {
         && now >= ledUntil + (second ? STAGGER_MILLIS : 0);
   }
 
-  /** Whether it takes the lead of a term in which it voted. */
+  /** Whether it takes the lead of a term in which this life voted, with the disk that it has. */
   synchronized boolean lead(long won) {
-    if (won != term || primary != Standing.NOBODY) {
+    if (won != term || won != votedIn || primary != Standing.NOBODY) {
       return false;
     }
     primary = self;

@@ -2,25 +2,33 @@ package dev.pmesh.local.keeper;
 
 import dev.pmesh.local.keeper.Request.Reign;
 import dev.pmesh.local.postgres.PostgresNode;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The primary from which a copy is to be rebuilt. */
 final class Donor {
-  /** The third copy gets this long to follow a new primary, since a rewind is so much quicker. */
+  /** The third copy gets this long to follow a new primary, where a rewind is quicker. */
   private static final long THIRD_MILLIS = 3000;
+
+  /** A copy that hangs must not fill the primary's disk. */
+  private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
 
   private final PostgresNode node;
   private final Shard shard;
   private CompletableFuture<Source> checkpoint =
       CompletableFuture.completedFuture(Source.UNPREPARED);
   private long checkpointTerm;
+  private @Nullable Connection hold;
 
   enum Source {
     UNPREPARED,
-    /** It may have the only other copy of this one's commits, so these must stay readable. */
-    ALONE,
+    /** That is quicker, or this copy may have the only other record of some commits. */
+    TO_COPY,
     /** The third copy has all that was committed before its term. */
-    HAS_STANDBY
+    TO_REWIND
   }
 
   Donor(PostgresNode node, Shard shard) {
@@ -41,17 +49,35 @@ final class Donor {
     return checkpoint.getNow(Source.UNPREPARED);
   }
 
+  /** Has the primary keep the log that this copy will need once it is rebuilt. */
+  void holdLog(Copy primary) throws SQLException {
+    releaseLog();
+    hold = node.holdLogOf(primary.address(), LONGEST_HOLD);
+  }
+
+  void releaseLog() {
+    Server.close(hold);
+    hold = null;
+  }
+
   private Source ask(Reign reign) {
     String primary = shard.copies().get(reign.primary()).address();
-    if (!node.checkpoints(primary)) {
+    try {
+      if (!node.checkpoints(primary)) {
+        return Source.UNPREPARED;
+      }
+      if (!node.rewindsSooner(primary)) {
+        return Source.TO_COPY;
+      }
+    } catch (SQLException down) {
       return Source.UNPREPARED;
     }
     String third = shard.copies().get(shard.third(reign.primary(), node.name())).name();
     for (long end = Keeper.millis() + THIRD_MILLIS; Keeper.millis() < end; Keeper.pause(100)) {
       if (node.findsStandbyPast(primary, third, reign.history().lastFork())) {
-        return Source.HAS_STANDBY;
+        return Source.TO_REWIND;
       }
     }
-    return Source.ALONE;
+    return Source.TO_COPY;
   }
 }

@@ -129,7 +129,7 @@ public final class Keeper {
     for (int other : shard.others(shard.indexOf(node.name()))) {
       spawn(
           "checkup",
-          new Checkup(new Link(shard, other, node.credentials()), canvasser::question, health));
+          new Checkup(new Link(shard, other, node.credentials()), this::question, health));
       Copy peer = shard.copies().get(other);
       new LinkProbe(health, other, peer.host(), peer.keeperPort()).start();
     }
@@ -261,7 +261,12 @@ public final class Keeper {
     };
   }
 
+  private Request question() {
+    return health.isStrained() ? canvasser.question().busy() : canvasser.question();
+  }
+
   private String remark(Request question) {
+    question.busyAsker().ifPresent(allegiance::excuse);
     Standing own = allegiance.standing();
     boolean well =
         question.beat() != null

@@ -1,17 +1,23 @@
 package dev.pmesh.local.keeper;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.local.health.LinkProbe;
 import dev.pmesh.local.keeper.Link.Lines;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.protocol.tls.Credentials;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,22 +31,25 @@ record Listener(Copy self, Function<Request, Reply> handler, LongConsumer beatsE
   private static final int IDLE_MILLIS = 10_000;
 
   void start(Credentials store) throws IOException {
-    var port = (SSLServerSocket) Link.tls(store).getServerSocketFactory().createServerSocket();
-    port.setNeedClientAuth(true);
+    SSLSocketFactory tls = Link.tls(store).getSocketFactory();
+    ServerSocket port = new ServerSocket();
     port.setReuseAddress(true);
     try {
       port.bind(new InetSocketAddress(self.host(), self.keeperPort()), LinkProbe.BACKLOG);
     } catch (IOException e) {
       throw new IOException("the keeper " + self + " cannot listen: " + e.getMessage(), e);
     }
-    Keeper.spawn("listener", () -> accept(port));
+    Keeper.spawn("listener", () -> accept(port, tls));
   }
 
-  private void accept(SSLServerSocket port) {
+  private void accept(ServerSocket port, SSLSocketFactory tls) {
+    Executor threads =
+        Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("keeper-answers").build());
     while (true) {
       try {
         Socket socket = port.accept();
-        Keeper.spawn("answers", () -> serve(socket));
+        threads.execute(() -> admit(socket, tls));
       } catch (IOException e) {
         log.warn("Cannot accept a connection: {}", e.toString());
         LockSupport.parkNanos(100_000_000);
@@ -48,10 +57,22 @@ record Listener(Copy self, Function<Request, Reply> handler, LongConsumer beatsE
     }
   }
 
+  /** A link's probes come by the dozen when this keeper is slow, and must cost it little. */
+  private void admit(Socket plain, SSLSocketFactory tls) {
+    try (plain) {
+      plain.setSoTimeout(IDLE_MILLIS);
+      var first = new ByteArrayInputStream(plain.getInputStream().readNBytes(1));
+      var socket = (SSLSocket) tls.createSocket(plain, first, true);
+      socket.setNeedClientAuth(true);
+      serve(socket);
+    } catch (IOException probe) {
+      // It has sent nothing.
+    }
+  }
+
   private void serve(Socket socket) {
     long beatTerm = -1;
     try (socket) {
-      socket.setSoTimeout(IDLE_MILLIS);
       Lines lines = Lines.on(socket);
       String greeting = lines.read(String.class);
       if (!greeting.equals(Link.greeting(self))) {

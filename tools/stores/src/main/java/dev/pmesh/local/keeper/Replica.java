@@ -222,7 +222,7 @@ final class Replica {
     if (!related || !reign.history().contains(held)) {
       Source source = donor.prepare(reign);
       if (source != Source.UNPREPARED) {
-        rebuild(reign, related && source == Source.HAS_STANDBY);
+        rebuild(reign, related && source == Source.TO_REWIND);
       }
       return;
     }
@@ -231,7 +231,7 @@ final class Replica {
     server.assume(following(reign));
   }
 
-  private void rebuild(Reign reign, boolean byRewinding) throws IOException {
+  private void rebuild(Reign reign, boolean byRewinding) throws IOException, SQLException {
     Copy primary = shard.copies().get(reign.primary());
     log.info("{} from {}", byRewinding ? "Rewinding" : "Copying the data", primary.name());
     allegiance.setReady(false);
@@ -239,6 +239,7 @@ final class Replica {
     server.stop();
     server.killOrphans();
     forgetServer();
+    donor.holdLog(primary);
     if (byRewinding) {
       // A copy is made aside, but this changes the data in place.
       save(ledger.in(State.REBUILDING));
@@ -284,6 +285,7 @@ final class Replica {
         && allegiance.isCaughtUp(reign.term(), now.received())) {
       allegiance.trustDisk();
       allegiance.setReady(true);
+      donor.releaseLog();
       log.info("Caught up");
     }
     boolean flowing = streaming && now.received() >= now.replayed();
@@ -376,6 +378,7 @@ final class Replica {
   }
 
   private void forgetServer() {
+    donor.releaseLog();
     up = false;
     followed = null;
     holding = null;

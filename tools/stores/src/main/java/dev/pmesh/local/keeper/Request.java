@@ -2,6 +2,8 @@ package dev.pmesh.local.keeper;
 
 import dev.pmesh.local.witness.Lives;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** What one keeper sends another, as a line of JSON. */
@@ -11,6 +13,18 @@ record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mand
   /** A question from a keeper. Its lives ride in a beat, where earlier releases pass over them. */
   static Request ask(int from, long life, long left) {
     return new Request(Kind.ASK, 0, new Beat(from, null, life, left, false, false), null);
+  }
+
+  /** The same question from a keeper whose machine is busy. That too rides in the beat. */
+  Request busy() {
+    Beat own = Objects.requireNonNull(beat);
+    return new Request(
+        kind, term, new Beat(own.from, null, own.sample, own.flushed, true, false), null);
+  }
+
+  /** Who asks, if that one is busy. */
+  OptionalInt busyAsker() {
+    return beat != null && beat.alone ? OptionalInt.of(beat.from) : OptionalInt.empty();
   }
 
   /** Notes who asks, and says whether its disk is the one that left. */
@@ -83,7 +97,7 @@ record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mand
     void inform(Allegiance asker) {
       asker.learn(standing);
       if (seat.equals(RETURNED)) {
-        asker.confirmedBy(standing.copy());
+        asker.confirmedBy(standing);
       }
     }
   }

@@ -422,7 +422,7 @@ final class Server {
     forLease = null;
   }
 
-  private static void close(@Nullable Connection last) {
+  static void close(@Nullable Connection last) {
     try {
       if (last != null) {
         last.close();

@@ -204,8 +204,8 @@ public final class PostgresNode {
   }
 
   /**
-   * Undoes what this stopped server has and a running primary lacks, which is quicker than a copy.
-   * The primary must have made a checkpoint since its promotion.
+   * Undoes what this stopped server has and a running primary lacks. The primary must have made a
+   * checkpoint since its promotion.
    *
    * @return false if that is not possible, after which the data is of no use
    */
@@ -214,10 +214,41 @@ public final class PostgresNode {
       String from = "--source-server=" + conninfo(primary);
       // The next start syncs the folder.
       Programs.run(serverProgram("pg_rewind", "--no-sync", "-D" + data, from));
+      if (Rewinds.lacksLog(data)) {
+        throw new IOException("the primary no longer has all the log that it would replay");
+      }
       return true;
-    } catch (IllegalStateException e) {
+    } catch (IOException | IllegalStateException e) {
       LoggerFactory.getLogger(PostgresNode.class).info("Cannot rewind: {}", e.getMessage());
       return false;
+    }
+  }
+
+  /** Whether a rewind to a primary should take less time than a copy of it. */
+  public boolean rewindsSooner(String primary) throws SQLException {
+    try (Connection server = other(primary).connect();
+        Statement sql = server.createStatement();
+        var bytes =
+            sql.executeQuery(
+                "SELECT (SELECT sum(size) FROM pg_ls_waldir()), sum(pg_database_size(oid))"
+                    + " FROM pg_database")) {
+      return bytes.next() && Rewinds.beatsACopy(bytes.getLong(1), bytes.getLong(2));
+    }
+  }
+
+  /** Has a primary keep its log from its last checkpoint on, until closed or at most so long. */
+  public Connection holdLogOf(String primary, Duration limit) throws SQLException {
+    Connection server = other(primary).connect();
+    try (PreparedStatement sql =
+        server.prepareStatement(
+            "SELECT set_config('idle_session_timeout', ?, false),"
+                + " pg_create_physical_replication_slot('pmesh_' || pg_backend_pid(), true, true)")) {
+      sql.setString(1, "" + limit.toMillis());
+      sql.execute();
+      return server;
+    } catch (SQLException e) {
+      server.close();
+      throw e;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.pmesh.local.witness;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +15,9 @@ public final class Lives {
 
   private final Map<Integer, Heard> heard = new HashMap<>();
 
+  /** Lives that another has followed. Their last questions may still arrive. */
+  private final SetMultimap<Integer, Long> ended = HashMultimap.create();
+
   private record Heard(long last, long before) {}
 
   public static long begin() {
@@ -22,7 +27,8 @@ public final class Lives {
   /** Notes a peer's life, and says whether none came between it and the one that left. */
   public synchronized boolean meet(int peer, long life, long left) {
     Heard known = heard.getOrDefault(peer, new Heard(NONE, NONE));
-    if (life != known.last && life != known.before) {
+    if (life != known.last && !ended.containsEntry(peer, life)) {
+      ended.put(peer, known.last);
       known = new Heard(life, known.last);
       heard.put(peer, known);
     }

@@ -45,6 +45,15 @@ class HealthTest {
   }
 
   @Test
+  void aNodeCallsItselfUnwellBeforeItYieldsButNotForOneSlowLink() {
+    rounds(10, 100, 70);
+    assertThat(health.askedBy(1)).isTrue();
+    rounds(10, 100, 250);
+    assertThat(health.reasonToYield()).isEmpty();
+    assertThat(health.askedBy(1)).isFalse();
+  }
+
+  @Test
   void linksAreSlowAfterASecondAndAHalfUntilThatIsUsual() {
     rounds(30, 100, 250);
     assertThat(health.reasonToYield()).isEmpty();

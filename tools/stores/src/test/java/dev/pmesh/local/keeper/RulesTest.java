@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.local.keeper.History.Era;
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Reply;
+import dev.pmesh.local.witness.Farewell;
+import dev.pmesh.local.witness.Lives;
 import dev.pmesh.local.witness.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -193,6 +195,74 @@ class RulesTest {
         .isEqualTo(Ledger.of(history, OLD, "2027-01-06T11:22:44.1Z", Ledger.State.CLOSED));
     Files.writeString(dir.resolve("keeper.json"), stored.replace("\"format\": 1", "\"format\": 2"));
     assertThatThrownBy(() -> Ledger.read(dir)).hasMessageContaining("format 2");
+  }
+
+  @Test
+  void aPrimaryThatSaysItIsBusyMayBeSilentForLongerUnlessItHangsUp() {
+    meetBoth(5);
+    assertThat(standby.hear(5, beat(1, false))).isTrue();
+    Request.ask(0, 1, 0).busyAsker().ifPresent(standby::excuse);
+    Request.ask(2, 1, 0).busy().busyAsker().ifPresent(standby::excuse);
+    assertThat(patienceAfterBeats(1, 50)).isEqualTo(400);
+
+    Request.ask(0, 1, 0).busy().busyAsker().ifPresent(standby::excuse);
+    assertThat(patienceAfterBeats(1, 50)).isEqualTo(1500);
+    assertThat(standby.quietMillis()).isEqualTo(400);
+    standby.lose(5);
+    assertThat(standby.standing().led()).isFalse();
+  }
+
+  @Test
+  void soMayOneWhoseBeatCameLateUntilItHasBeenPunctualForAWhile() {
+    meetBoth(5);
+    assertThat(patienceAfterBeats(1, 5000)).as("the first beat").isEqualTo(400);
+    assertThat(patienceAfterBeats(10, 200)).isEqualTo(400);
+    assertThat(patienceAfterBeats(1, 201)).isEqualTo(1500);
+    assertThat(patienceAfterBeats(199, 50)).isEqualTo(1500);
+    assertThat(patienceAfterBeats(1, 50)).isEqualTo(400);
+  }
+
+  @Test
+  void onlyTheLifeThatVotedTakesTheLead() {
+    standby.setReady(true);
+    meetBoth(5);
+    assertThat(standby.lead(5)).isFalse();
+    assertThat(standby.vote(6)).isTrue();
+    assertThat(standby.lead(6)).isTrue();
+  }
+
+  @Test
+  void anHeirConfirmsAFarewellOnlyUntilALaterTerm() {
+    standby.resume(Farewell.of(7, List.of(2), 5, false));
+    standby.confirmedBy(new Standing(2, 6, false, false, true, true, NOBODY));
+    assertThat(standby.standing().whole()).isFalse();
+    standby.confirmedBy(standing(2, true, NOBODY));
+    assertThat(standby.standing().whole()).isTrue();
+  }
+
+  @Test
+  void aLateQuestionOfALifeThatLeftHidesNoLifeAfterIt() {
+    Lives lives = new Lives();
+    assertThat(lives.meet(0, 1, Lives.NONE)).isFalse();
+    assertThat(lives.meet(0, 2, 1)).isTrue();
+    assertThat(lives.meet(0, 3, 2)).isTrue();
+    assertThat(lives.meet(0, 1, Lives.NONE)).isFalse();
+    assertThat(lives.meet(0, 4, 1)).isFalse();
+  }
+
+  /** Leaves the clock at the last beat. */
+  private long patienceAfterBeats(int beats, long gapMillis) {
+    for (int i = 0; i < beats; i++) {
+      now += gapMillis;
+      assertThat(standby.hear(5, beat(1, false))).isTrue();
+    }
+    long heard = now;
+    while (standby.standing().led()) {
+      now++;
+    }
+    long patience = now - heard;
+    now = heard;
+    return patience;
   }
 
   private void meetBoth(long term) {

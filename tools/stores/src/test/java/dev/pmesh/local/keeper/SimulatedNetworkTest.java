@@ -2,6 +2,7 @@ package dev.pmesh.local.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The keepers' state machines, message by message, in simulated time. */
@@ -12,7 +13,9 @@ class SimulatedNetworkTest {
   void noCommitIsLostNoOldPrimaryIsReadAndWritesResume() {
     int terms = 0;
     int rollbacks = 0;
-    for (int seed = 0; seed < SEEDS; seed++) {
+    // These have lost commits: see journal/bugs/late-words-of-an-earlier-life.md.
+    IntStream known = IntStream.of(5279, 5351, 8299);
+    for (int seed : IntStream.concat(IntStream.range(0, SEEDS), known).toArray()) {
       SimulatedShard shard = new SimulatedShard(seed);
       for (int fault = 0; fault < 100; fault++) {
         shard.disturb();

@@ -53,6 +53,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
    * @param all the join of these. Under a policy that asks for consent, the last two are nobody's.
    * @param whose under such a policy, the columns that name members
    * @param impersonal and the tables that hold no member's data
+   * @param aggregates and those whose rows are each made of many members' data
    */
   record Sources(
       List<Label> fixed,
@@ -61,7 +62,8 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
       Label columns,
       Label all,
       Map<Table, Whose> whose,
-      Set<Table> impersonal) {
+      Set<Table> impersonal,
+      Set<Table> aggregates) {
 
     /** Whether none of its tables can have an erased member's rows from a restore. */
     boolean areSwept() {
@@ -75,12 +77,13 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
 
     /** An input's label, with the members that the policy and the statement give it. */
     Label about(Table table, Attribution attribution, Label stored) {
-      if (whose.isEmpty() && impersonal.isEmpty()) {
-        return stored;
+      if (impersonal.contains(table)) {
+        return stored.about(Subjects.NOBODY);
+      } else if (whose.containsKey(table)) {
+        return stored.about(attribution.of(table));
       }
-      return impersonal.contains(table)
-          ? stored.about(Subjects.NOBODY)
-          : whose.containsKey(table) ? stored.about(attribution.of(table)) : stored;
+      Subjects own = stored.subjects();
+      return stored.about(aggregates.contains(table) ? own.asAggregate() : own.asBatch());
     }
   }
 
@@ -254,11 +257,15 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     }
     Map<Table, Whose> whose = new HashMap<>();
     Set<Table> impersonal = new HashSet<>();
+    Set<Table> aggregates = new HashSet<>();
     for (Table table : policy.consent().isUsed() ? relations : List.<Table>of()) {
       Whose column = Whose.of(policy, table);
+      String by = policy.consent().subject(table.qualifiedName()).orElse("");
       if (column != null) {
         whose.put(table, column);
-      } else if (policy.consent().subject(table.qualifiedName()).orElse("").equals(Consent.NONE)) {
+      } else if (by.equals(Consent.AGGREGATES)) {
+        aggregates.add(table);
+      } else if (by.equals(Consent.NONE)) {
         impersonal.add(table);
       }
     }
@@ -270,6 +277,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
         Whose.nobodys(policy, columns),
         Whose.nobodys(policy, Label.joinAll(fixed).join(ofViews)),
         Map.copyOf(whose),
-        Set.copyOf(impersonal));
+        Set.copyOf(impersonal),
+        Set.copyOf(aggregates));
   }
 }

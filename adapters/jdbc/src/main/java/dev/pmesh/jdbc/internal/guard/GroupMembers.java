@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hidden columns in which each group of a result names its members. As in a label, they are
@@ -69,6 +70,20 @@ final class GroupMembers {
       row.add((Long[]) rows.getArray(column.index).getArray());
     }
     return row;
+  }
+
+  /** The members whose own data the current row may be, or null if it cannot name them. */
+  @Nullable List<Long> singledOut() throws SQLException {
+    List<Long[]> row = ofRow();
+    List<Long> named = new ArrayList<>();
+    for (int i = 0; i < row.size(); i++) {
+      if (row.get(i).length <= MOST) {
+        named.addAll(Arrays.asList(row.get(i)));
+      } else if (columns.get(i).kind == Kind.VALUE) {
+        return null;
+      }
+    }
+    return named;
   }
 
   /**

@@ -54,7 +54,7 @@ final class OpaqueCalls {
               UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = c.oid
               UNION ALL SELECT partexprs::text FROM pg_partitioned_table WHERE partrelid = c.oid
               UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = c.oid
-              UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = c.oid
+              UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxnamespace <> 'pmesh'::regnamespace
               UNION ALL SELECT concat(':funcid ', tgfoid, ' ', tgqual) FROM pg_trigger
               WHERE tgrelid = c.oid AND NOT tgisinternal
               UNION ALL SELECT concat(':relid ', inhrelid) FROM pg_inherits WHERE inhparent = c.oid

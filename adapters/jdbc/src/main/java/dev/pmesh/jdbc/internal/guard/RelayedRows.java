@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.internal.store.Queries.Work;
+import dev.pmesh.policy.Label;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -36,4 +37,7 @@ public interface RelayedRows extends ResultSet {
 
   /** Reads rows until it has so many, or so many bytes. The connection must transfer text. */
   Chunk nextRows(long mostRows, long enoughBytes) throws SQLException;
+
+  /** Says whose own data the rows so far are. Their receiver must take it on. */
+  Label members() throws SQLException;
 }

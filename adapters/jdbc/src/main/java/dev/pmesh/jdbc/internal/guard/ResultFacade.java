@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.jdbc.ResultWithheldException;
+import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Analysis;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
@@ -96,7 +97,13 @@ final class ResultFacade extends Facade {
           }
           moved = move(method, arguments);
         }
+        if (lands(name, moved)) {
+          joinMembers();
+        }
         return moved;
+      }
+      case "members" -> {
+        return members();
       }
       case "close" -> {
         physical.close();
@@ -137,6 +144,7 @@ final class ResultFacade extends Facade {
           if (rows.members() != null && !consents()) {
             throw RowMembers.withdrawn(physical);
           }
+          joinMembers();
         }
         Object value = Getters.get(physical, column, method, arguments);
         return aboutTheSchema
@@ -190,6 +198,16 @@ final class ResultFacade extends Facade {
 
   private static boolean lands(String move, @Nullable Object moved) {
     return Boolean.TRUE.equals(moved) && !move.startsWith("is");
+  }
+
+  private Label members() {
+    return rows.members() == null ? Label.PUBLIC : Label.PUBLIC.about(rows.members().admitted());
+  }
+
+  private void joinMembers() {
+    if (rows.members() != null) {
+      session.readers().gate().zone().join(members(), rows.plan().footprint().origin());
+    }
   }
 
   private boolean consents() throws SQLException {

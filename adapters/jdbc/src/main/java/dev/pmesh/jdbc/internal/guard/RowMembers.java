@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Screen;
+import dev.pmesh.policy.Subjects;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -20,18 +21,23 @@ final class RowMembers {
   private final int last;
   private final @Nullable GroupMembers groups;
 
-  /** Whether a screen admits all whom the rows may hold and do not name. */
-  private final Predicate<Screen> admitsUnnamed;
+  /** Whether a screen admits all whom the rows may hold and do not name, if there are any. */
+  private final @Nullable Predicate<Screen> admitsUnnamed;
 
   private @Nullable Screen screen;
   private long version = -1;
+  private Subjects admitted = Subjects.NOBODY;
+  private long admittedEdition = -1;
 
   RowMembers(ResultSet rows, int count) throws SQLException {
-    this(rows, count, null, any -> true);
+    this(rows, count, null, null);
   }
 
   RowMembers(
-      ResultSet rows, int count, @Nullable GroupMembers groups, Predicate<Screen> admitsUnnamed)
+      ResultSet rows,
+      int count,
+      @Nullable GroupMembers groups,
+      @Nullable Predicate<Screen> admitsUnnamed)
       throws SQLException {
     this.rows = rows;
     ResultSetMetaData columns = rows.getMetaData();
@@ -65,13 +71,37 @@ final class RowMembers {
 
   /** Whether those of the current row still consent. Call it once the result is cleared. */
   boolean consent(Readers readers) throws SQLException {
-    Screen now = screenOrEnd(readers);
+    Policy policy = readers.gate().policy();
+    Screen now = screen(readers, policy);
+    // First, so that a withdrawal in between ends the batch.
+    Subjects with =
+        admitted.isBatch() && policy.edition() == admittedEdition
+            ? admitted
+            : admitted.join(subjectsOfRow(policy, now));
+    requireUnnamed(now);
     for (int column = first; column <= last; column++) {
       if (!now.admits(rows.getLong(column))) {
         return false;
       }
     }
-    return groups == null || groups.consent(groups.ofRow(), now);
+    if (groups != null && !groups.consent(groups.ofRow(), now)) {
+      return false;
+    }
+    admitted = with;
+    admittedEdition = policy.edition();
+    return true;
+  }
+
+  private Subjects subjectsOfRow(Policy policy, Screen now) throws SQLException {
+    List<Long> named = groups == null ? ofRow() : groups.singledOut();
+    return admitsUnnamed != null || named == null
+        ? now.subjects().asBatch()
+        : Whose.subjects(policy, named);
+  }
+
+  /** Whose own data is in the rows that have passed {@link #consent}. */
+  Subjects admitted() {
+    return admitted;
   }
 
   /** Says whether those of one row consent. */
@@ -102,7 +132,8 @@ final class RowMembers {
 
   /** The positions of the earlier rows that have lost a member's consent. */
   BitSet withdrawnAmong(List<Named> held, Readers readers) throws SQLException {
-    Screen now = screenOrEnd(readers);
+    Screen now = screen(readers, readers.gate().policy());
+    requireUnnamed(now);
     BitSet gone = new BitSet();
     for (int row = 0; row < held.size(); row++) {
       gone.set(row, !held.get(row).consent(now));
@@ -110,18 +141,20 @@ final class RowMembers {
     return gone;
   }
 
-  private Screen screenOrEnd(Readers readers) throws SQLException {
-    Policy policy = readers.gate().policy();
+  private Screen screen(Readers readers, Policy policy) {
     if (screen == null || policy.version() != version) {
       // An earlier version's screen hears of no later choices.
       screen =
           policy.consent().screen(readers.targets().stream().map(r -> r.under(policy)).toList());
       version = policy.version();
     }
-    if (!admitsUnnamed.test(screen)) {
+    return screen;
+  }
+
+  private void requireUnnamed(Screen now) throws SQLException {
+    if (admitsUnnamed != null && !admitsUnnamed.test(now)) {
       throw withdrawn(rows);
     }
-    return screen;
   }
 
   /** Whether a screen still admits all whom one with these exceptions did. */

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filtered by scan, where the others are left out
  * @param shown by scan, the members that each row names in its last columns
+ * @param exact false if all ways to write a number are admitted alike
  */
-record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
+record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boolean exact) {
 
   Plan of(Plan plan) {
     Analysis plain = plan.analysis();
@@ -43,7 +44,7 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
           : new Screen(
               whose.column(),
               Sql.of(
-                  "width_bucket(" + whose.key(scan) + ", (SELECT ?::int8[])) % 2 <> 1",
+                  "width_bucket(" + whose.key(scan, form.exact) + ", (SELECT ?::int8[])) % 2 <> 1",
                   analysis.parameterCount() + 1));
     }
 
@@ -54,7 +55,9 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
           (index, whose) -> {
             Scan scan = analysis.scans().get(index);
             String key =
-                scan.place() == Scan.Place.NESTED ? whose.key(scan.handedUp()) : whose.key(scan);
+                scan.place() == Scan.Place.NESTED
+                    ? whose.key(scan.handedUp(), form.exact)
+                    : whose.key(scan, form.exact);
             columns.add(Sql.of(key + " AS pmesh_member_" + index));
           });
       return columns;
@@ -68,7 +71,7 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown) {
       form.shown.forEach(
           (index, whose) -> {
             Scan scan = analysis.scans().get(index);
-            String key = whose.key(grouping.screened().apply(scan, whose.column()));
+            String key = whose.key(grouping.screened().apply(scan, whose.column()), form.exact);
             // The server computes equal aggregates once.
             columns.add((grouping.keyed() ? Kind.ROW : Kind.TOTAL).column(key, all));
             if (scan.place() == Scan.Place.SUMMED) {

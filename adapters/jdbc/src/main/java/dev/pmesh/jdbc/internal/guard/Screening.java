@@ -2,6 +2,8 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
@@ -81,10 +83,25 @@ final class Screening {
     if (!screen.isNeeded()) {
       session.attribute(with(Subjects.NOBODY));
       return attributed(
-          execution.run(plans.screened(plan, new ScreenedForm(Map.of(), shown)), parameters));
+          execution.run(plans.screened(plan, new ScreenedForm(Map.of(), shown, true)), parameters));
     }
-    Plan screened = plans.screened(plan, new ScreenedForm(byRows, shown));
-    session.attribute(with(screen.subjects()));
+    // The result outlasts a withdrawal, as each row is checked and adds its members to the zone.
+    Subjects all = screen.subjects();
+    session.attribute(with(all));
+    Outcome outcome = runScreened(execution);
+    if (outcome.rows() != null && outcome.rows().members() == null) {
+      session
+          .readers()
+          .gate()
+          .zone()
+          .join(Label.PUBLIC.about(all.asBatch()), plan.footprint().origin());
+    }
+    return outcome;
+  }
+
+  private Outcome runScreened(Execution execution) throws SQLException {
+    Plan screened =
+        plans.screened(plan, new ScreenedForm(byRows, shown, !screen.admitsByDefault()));
     boolean unnamed = mayHoldUnnamedMembers();
     boolean groups = showsGroups();
     if (unnamed || groups) {
@@ -104,7 +121,7 @@ final class Screening {
               rows,
               groups ? 0 : shown.size(),
               groups ? new GroupMembers(rows, plan.width(), goesOn) : null,
-              unnamed ? goesOn : any -> true));
+              unnamed ? goesOn : null));
     }
     for (int tries = 0; tries < TRIES && (allPinned || mayTryFirst()); tries++) {
       long[] seen = refused.stream().mapToLong(member -> member).toArray();
@@ -147,8 +164,13 @@ final class Screening {
         }
         allPinned &= pinned != null;
         if (pinned != null) {
-          listed.addAll(pinned);
-          pinned.stream().filter(member -> !screen.admits(member)).forEach(refused::add);
+          for (long member : pinned) {
+            listed.add(member);
+            if (screen.admitsByDefault()) {
+              listed.add(Members.unpadded(member));
+            }
+          }
+          listed.stream().filter(member -> !screen.admits(member)).forEach(refused::add);
         }
       } else {
         open.put(scan, whose);

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
@@ -368,7 +369,7 @@ final class Session {
   private void requireSwept(Plan plan) throws SQLException {
     Footprint.Sources sources = plan.footprint().sources(gate.policy());
     if (!sources.areSwept()) {
-      Sweeps.admit(access(), sources.whose().keySet(), gate::policy);
+      Sweeps.admit(access(), Maps.transformValues(sources.whose(), Whose::column), gate::policy);
     }
   }
 

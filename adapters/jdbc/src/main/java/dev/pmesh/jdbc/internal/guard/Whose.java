@@ -45,7 +45,12 @@ public record Whose(String column, KeyType type) {
 
   /** The policy's column for a table, or else {@link Consent#NONE}. */
   public static String named(Policy policy, String qualifiedName) {
-    return policy.rules().subjectOf(qualifiedName).map(Rule.Subject::by).orElse(Consent.NONE);
+    return policy
+        .rules()
+        .subjectOf(qualifiedName)
+        .map(Rule.Subject::by)
+        .filter(by -> !by.equals(Consent.AGGREGATES))
+        .orElse(Consent.NONE);
   }
 
   /** For a check of categories alone, as of whether a table may hold what it has. */
@@ -60,13 +65,21 @@ public record Whose(String column, KeyType type) {
   }
 
   /** An expression for the {@linkplain Members key} of a scan's row, or else null. */
-  String key(Scan scan) {
-    return key(scan.alias() + "." + Sql.quote(column));
+  String key(Scan scan, boolean exact) {
+    return key(scan.alias() + "." + Sql.quote(column), exact);
   }
 
-  /** The same for a value of the column. */
-  String key(String id) {
-    return "pmesh.member(" + id + (type == KeyType.INTEGER ? "::int8)" : ")");
+  /**
+   * The same for a value of the column.
+   *
+   * @param exact whether a padded number is told from the plain one
+   */
+  String key(String id, boolean exact) {
+    return switch (type) {
+      case INTEGER -> "pmesh.member(" + id + "::int8)";
+      case UUID -> "pmesh.member(" + id + ")";
+      default -> (exact ? "pmesh.exact_member(" : "pmesh.member(") + id + ")";
+    };
   }
 
   /** The only members whose rows matter to a scan, or null if they could be any. */
@@ -127,7 +140,7 @@ public record Whose(String column, KeyType type) {
       return number == null ? null : Members.key(number);
     }
     String text = id instanceof String || id instanceof UUID ? id.toString() : "";
-    return isId(text) ? Members.key(text) : null;
+    return isId(text) && Members.isId(text) ? Members.key(text) : null;
   }
 
   /** Whether a row could have this id. */
@@ -135,7 +148,7 @@ public record Whose(String column, KeyType type) {
     return switch (type) {
       case INTEGER -> id.equals(String.valueOf(Longs.tryParse(id))) && !id.equals("null");
       case UUID -> UUID_TEXT.matcher(id).matches();
-      default -> Members.isId(id);
+      default -> Members.isId(id) || Members.isId(Members.plain(id));
     };
   }
 }

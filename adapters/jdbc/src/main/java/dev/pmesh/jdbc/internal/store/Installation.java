@@ -11,7 +11,7 @@ import java.util.Optional;
  */
 public record Installation(String name, String stamp, long code) {
   /** Of the schema {@code pmesh}, and of labels as rows hold them. */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   /** The table with the format, which had another name before 3. */
   private static final String TABLE =

@@ -40,7 +40,8 @@ record Place(
   static Place read(Access access, @Nullable Mark last) throws SQLException {
     return access
         .list(
-            "SELECT * FROM pmesh.place(?, ?::uuid)",
+            // Formats 1 and 2 have no alias, and are looked at before their migration too.
+            "SELECT *, coalesce(to_jsonb(p) ->> 'alias', server) AS known_as FROM pmesh.place(?, ?::uuid) p",
             row ->
                 new Place(
                     row.getString("objects"),
@@ -48,7 +49,7 @@ record Place(
                     row.getString("server") + "@" + row.getString("started"),
                     row.getString("standby"),
                     row.getLong("standby_clock"),
-                    row.getString("alias"),
+                    row.getString("known_as"),
                     row.getString("name"),
                     row.getLong("started"),
                     row.getLong("copied"),

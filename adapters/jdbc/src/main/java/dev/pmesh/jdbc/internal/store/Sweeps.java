@@ -3,13 +3,29 @@ package dev.pmesh.jdbc.internal.store;
 import com.google.common.collect.ImmutableMap;
 import dev.pmesh.policy.Policy;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** The tables that a restore has brought rows into, and whose erasures were not repeated since. */
+/**
+ * The tables that a restore or load has brought rows into, and whose erasures were not repeated
+ * since.
+ */
 public final class Sweeps {
   private static final String NOTE = "SELECT pmesh.note_sweeps(?::text[], ?)";
+
+  /** It waits for no standby, as a failover has guards say it again. */
+  private static final String RELY =
+      "SELECT set_config('synchronous_commit', 'local', true) WHERE pmesh.rely_on(?, ?, ?)";
+
+  private static final String ADD =
+      "SELECT set_config('synchronous_commit', 'local', true), pmesh.add_erased(?, ?)";
+  private static final String WATCHED =
+      "SELECT id FROM pmesh.tables WHERE id = ? AND member_column = ?";
+  private static final int KEYS_AT_ONCE = 10_000;
 
   private Sweeps() {}
 
@@ -31,19 +47,25 @@ public final class Sweeps {
   }
 
   /**
-   * Lets guards use some tables under {@code subjects}.
+   * Lets guards use some tables, each with its column under {@code subjects}.
    *
    * @throws SQLException if one may have an erased member's rows again
    */
-  public static void admit(Access access, Collection<Table> tables, Supplier<Policy> inForce)
+  public static void admit(Access access, Map<Table, String> columns, Supplier<Policy> inForce)
       throws SQLException {
+    List<Table> watched = new ArrayList<>();
+    for (Map.Entry<Table, String> each : columns.entrySet()) {
+      if (watch(access, each.getKey(), each.getValue(), inForce.get())) {
+        watched.add(each.getKey());
+      }
+    }
     Map<Integer, String> owed = marks(access, "pmesh.unswept()");
     if (inForce.get().choices().hasErasures()) {
-      for (Table table : tables) {
+      for (Table table : columns.keySet()) {
         if (owed.containsKey(table.id())) {
           throw new SQLException(
               table.name()
-                  + " was restored, and may have erased members' rows: have an admin run 'pmesh consent erase --again'",
+                  + " was restored or loaded, and may have erased members' rows: have an admin run 'pmesh consent erase --again'",
               "55000");
         }
       }
@@ -51,6 +73,23 @@ public final class Sweeps {
       // A later erasure finds these rows by itself.
       access.run(NOTE, owed.values().toArray(String[]::new), false);
     }
-    tables.forEach(Table::noteSwept);
+    watched.forEach(Table::noteSwept);
+  }
+
+  /** Has the database look up each row that comes past the guard. False if it cannot begin now. */
+  private static boolean watch(Access access, Table table, String column, Policy policy)
+      throws SQLException {
+    boolean late = policy.choices().hasErasures();
+    if (late) {
+      if (!access.run(WATCHED, table.id(), column).isEmpty()) {
+        return true;
+      }
+      long[] keys = policy.choices().erased().toArray();
+      for (int from = 0; from < keys.length; from += KEYS_AT_ONCE) {
+        int to = Math.min(keys.length, from + KEYS_AT_ONCE);
+        access.run(ADD, Arrays.copyOfRange(keys, from, to), policy.edition());
+      }
+    }
+    return !access.run(RELY, table.id(), column, late).isEmpty();
   }
 }

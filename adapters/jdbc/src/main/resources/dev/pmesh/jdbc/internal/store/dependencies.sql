@@ -22,7 +22,7 @@ LATERAL (
     UNION ALL SELECT 'index', relname, concat(indexprs, indpred)
     FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE w.kind = 'relation' AND indrelid = w.id
     UNION ALL SELECT 'statistics', stxname, stxexprs::text FROM pg_statistic_ext
-    WHERE w.kind = 'relation' AND stxrelid = w.id
+    WHERE w.kind = 'relation' AND stxrelid = w.id AND stxnamespace <> 'pmesh'::regnamespace
     UNION ALL SELECT 'trigger', tgname,
       replace(tgqual::text, ':funcid ' || 'current_setting(text, bool)'::regprocedure::oid || ' ', '')
     FROM pg_trigger WHERE w.kind = 'relation' AND tgrelid = w.id AND (

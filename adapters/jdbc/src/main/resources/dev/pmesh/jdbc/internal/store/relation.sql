@@ -96,7 +96,7 @@ SELECT
   a.plain AND relchecks = 0 AND relkind <> 'p' AND NOT own.triggers
     AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
       AND (indexprs IS NOT NULL OR indpred IS NOT NULL OR 16384 <= ANY (indclass)))
-    AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid) AS plain,
+    AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxnamespace <> 'pmesh'::regnamespace) AS plain,
   own.triggers OR coalesce(f.cascades, false) AS sets_off,
   EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = 'pmesh.on_cascade'::regproc
     AND tgenabled IN ('O', 'A')) AS lists_deletes,

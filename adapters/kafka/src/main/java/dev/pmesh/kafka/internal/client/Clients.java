@@ -69,6 +69,11 @@ public record Clients(Map<String, Object> connection, Proof proof) {
    * @throws IllegalArgumentException naming the feature, on other brokers
    */
   public void requireTransactions(String feature) {
+    if (!ClientVersion.IS_RECENT) {
+      throw new IllegalArgumentException(
+          feature
+              + " needs transactions, and so kafka-clients 4.1 or later: under Spring Boot, set kafka.version");
+    }
     if (proof != Proof.MARK) {
       throw new IllegalArgumentException(
           feature

@@ -65,10 +65,14 @@ public final class PromptPartitions implements Partitioner {
     var own =
         new PromptPartitions(
             new BrokerLags(), config.getInt(ProducerConfig.BATCH_SIZE_CONFIG), home);
-    ClientFields.write(
-        producer,
-        "partitionerPlugin",
-        Plugin.wrapInstance(own, null, ProducerConfig.PARTITIONER_CLASS_CONFIG));
+    if (ClientVersion.IS_RECENT) {
+      ClientFields.write(
+          producer,
+          "partitionerPlugin",
+          Plugin.wrapInstance(own, null, ProducerConfig.PARTITIONER_CLASS_CONFIG));
+    } else {
+      ClientFields.write(producer, "partitioner", own);
+    }
     return own;
   }
 

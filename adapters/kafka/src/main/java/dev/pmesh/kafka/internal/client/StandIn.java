@@ -14,7 +14,7 @@ import org.apache.kafka.common.serialization.Serializer;
  * Takes the place of the application's serializers or interceptors in Kafka's client, and passes on
  * what the client tells such plugins. The adapter calls them itself, in a zone.
  */
-public abstract class StandIn implements ClusterResourceListener, Monitorable {
+public abstract class StandIn implements ClusterResourceListener {
   private final List<?> plugins;
 
   protected StandIn(List<?> plugins) {
@@ -26,16 +26,29 @@ public abstract class StandIn implements ClusterResourceListener, Monitorable {
     Iterables.filter(plugins, ClusterResourceListener.class).forEach(one -> one.onUpdate(cluster));
   }
 
-  @Override
+  /** For subclasses that are {@link Monitorable}, which older clients lack. */
   public final void withPluginMetrics(PluginMetrics metrics) {
     Iterables.filter(plugins, Monitorable.class).forEach(one -> one.withPluginMetrics(metrics));
   }
 
   /** Leaves the bytes as they are. */
-  public static final class ForBytes extends StandIn
-      implements Serializer<byte[]>, Deserializer<byte[]> {
-    public ForBytes(List<?> plugins) {
+  public static class ForBytes extends StandIn implements Serializer<byte[]>, Deserializer<byte[]> {
+    private ForBytes(List<?> plugins) {
       super(plugins);
+    }
+
+    public static ForBytes of(List<?> plugins) {
+      return ClientVersion.IS_RECENT ? Monitored.over(plugins) : new ForBytes(plugins);
+    }
+
+    private static final class Monitored extends ForBytes implements Monitorable {
+      Monitored(List<?> plugins) {
+        super(plugins);
+      }
+
+      static ForBytes over(List<?> plugins) {
+        return new Monitored(plugins);
+      }
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -31,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The records that are polled but not done, in order. They are screened ahead of the hand-over, so
- * that a batch's blocks share one wait for the audit. Screening permits nothing: {@link Delivery}
- * makes the check that counts.
+ * that a batch's blocks share one wait for the audit. Screening permits nothing: {@link #stands} is
+ * the check that counts.
  */
 final class Backlog {
   private static final Logger LOG = LoggerFactory.getLogger(Backlog.class);
@@ -87,24 +88,37 @@ final class Backlog {
   }
 
   /**
-   * Whether a batch's screening stands: the enforcer holds the same version, and no later choice of
-   * a member concerns it. Refuses if it holds none.
+   * The check that counts: the enforcer holds the version that screened the batch, and no choice of
+   * a member has forbidden a record since. Otherwise all is screened again, so a late block takes
+   * the way of any other.
+   *
+   * @throws RefusedException if there is no lease
    */
-  boolean isCurrent(List<Fetched> batch) {
-    Policy held = gate.policy();
-    return held.edition() == policy.edition()
-        || (held.version() == policy.version() && batch.stream().allMatch(this::isStillPermitted));
+  boolean stands(List<Fetched> batch) {
+    if (isStillPermitted(batch) && gate.policy().version() == policy.version()) {
+      return true;
+    }
+    unscreen();
+    screen();
+    return false;
   }
 
-  private boolean isStillPermitted(Fetched record) {
-    return gate.letsThrough(policy, Objects.requireNonNull(record.label), record.lane.topic.target);
+  private boolean isStillPermitted(List<Fetched> batch) {
+    if (policy.consent().isUsed()) {
+      for (Fetched record : batch) {
+        record.denial = tryScreen(record, Objects.requireNonNull(record.label));
+        if (record.denial != null) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
-  /** Checks and counts a permitted record. Call it straight after {@link #isCurrent} gave true. */
-  void check(Fetched record) {
+  /** Counts a record of a batch that {@link #stands}. */
+  void count(Fetched record) {
     Label label = Objects.requireNonNull(record.label);
-    Denial.requireNone(
-        gate.tryCheck(policy, label, gate.self(), record.lane.topic.qualified, record.lane.name));
+    gate.count(record.lane.topic.origin, gate.self(), label, Outcome.ALLOWED);
   }
 
   /** Screens what is new, and everything if the policy has changed. */
@@ -162,7 +176,11 @@ final class Backlog {
     }
     Label label = topic.under(policy).onRead(own, record.raw.key(), record.raw.headers());
     record.label = label;
-    Denial denial = topic.tryScreen(gate, policy, label, record.raw);
+    return tryScreen(record, label);
+  }
+
+  private @Nullable Denial tryScreen(Fetched record, Label label) {
+    Denial denial = record.lane.topic.tryScreen(gate, policy, label, record.raw);
     gathered |= denial != null;
     return denial;
   }

@@ -145,7 +145,7 @@ final class Delivery<K, V> implements AutoCloseable {
         break;
       }
     }
-    if ((inertDeserializers || isCurrent()) && lend() && run(joined)) {
+    if ((inertDeserializers || backlog.stands(batch)) && lend() && run(joined)) {
       singles = Math.max(0, singles - 1);
       backlog.finish(passed);
       if (batching.commitEach()) {
@@ -167,15 +167,6 @@ final class Delivery<K, V> implements AutoCloseable {
       record.lent = true;
     }
     return true;
-  }
-
-  /** One look at the lease covers a batch, as all its records were screened by one version. */
-  private boolean isCurrent() {
-    boolean current = backlog.isCurrent(batch);
-    if (!current) {
-      backlog.screen();
-    }
-    return current;
   }
 
   /** Whether the batch is done with. */
@@ -293,11 +284,11 @@ final class Delivery<K, V> implements AutoCloseable {
       records.add(deserialize(record.raw));
     }
     // Also if it was asked before the deserializers saw the records, since they take time.
-    if (!isCurrent()) {
+    if (!backlog.stands(batch)) {
       return false;
     }
     for (Fetched record : batch) {
-      backlog.check(record);
+      backlog.count(record);
     }
     try {
       CompletionStage<?> stage = handler.call(records);

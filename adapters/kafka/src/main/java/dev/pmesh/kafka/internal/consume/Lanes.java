@@ -3,6 +3,7 @@ package dev.pmesh.kafka.internal.consume;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.pmesh.kafka.internal.call.Terms;
+import dev.pmesh.kafka.internal.client.ClientVersion;
 import dev.pmesh.kafka.internal.client.StandIn;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.produce.Writer;
@@ -15,8 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.CloseOptions.GroupMembershipOperation;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -59,8 +58,8 @@ final class Lanes implements AutoCloseable {
     this.settings = new HashMap<>(wanted.settings());
     this.transactions = wanted.transactions();
     this.unconfirmed = new Unconfirmed(wanted.batching().maxCalls());
-    var keys = new StandIn.ForBytes(List.of(wanted.keys()));
-    var values = new StandIn.ForBytes(List.of(wanted.values()));
+    var keys = StandIn.ForBytes.of(List.of(wanted.keys()));
+    var values = StandIn.ForBytes.of(List.of(wanted.values()));
     this.members = () -> kafka.clients().member(wanted.group(), settings, keys, values);
     this.consumer = members.get();
     this.terms = new Terms(kafka.clients(), patience());
@@ -141,11 +140,11 @@ final class Lanes implements AutoCloseable {
    */
   void replaceMember(boolean fenced) {
     try {
-      consumer.close(
-          fenced
-              ? CloseOptions.timeout(Duration.ZERO)
-              : CloseOptions.timeout(OFFSETS_LIMIT)
-                  .withGroupMembershipOperation(GroupMembershipOperation.LEAVE_GROUP));
+      if (fenced) {
+        ClientVersion.close(consumer, Duration.ZERO);
+      } else {
+        ClientVersion.leaveAndClose(consumer, OFFSETS_LIMIT);
+      }
     } catch (KafkaException e) {
       LOG.debug("The former member's client did not close cleanly", e);
     }

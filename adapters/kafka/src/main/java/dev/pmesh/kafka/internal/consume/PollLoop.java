@@ -88,7 +88,7 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
   private long loggedNanos = System.nanoTime() - LOG_GAP_NANOS;
 
   public PollLoop(Guard kafka, Subscription<?, ?> wanted) {
-    var start = Positions.startOf(wanted.settings());
+    var start = Start.of(wanted.settings());
     Subscription.Listeners listeners = wanted.listeners();
     this.topics = wanted.topics();
     this.lanes = new Lanes(kafka, wanted);
@@ -349,7 +349,10 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
         readOnFrom(passed);
         lanes.commitRewind();
         rewinds.remove().done().complete(null);
-      } catch (AuthorizationException | UnsupportedVersionException lasting) {
+      } catch (AuthorizationException lasting) {
+        rewinds.remove().done().completeExceptionally(lasting);
+      } catch (UnsupportedVersionException lasting) {
+        // One catch for both would name a superclass that they do not share in Kafka's client 3.9.
         rewinds.remove().done().completeExceptionally(lasting);
       }
     }

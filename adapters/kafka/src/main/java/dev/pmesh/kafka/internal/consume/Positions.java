@@ -9,13 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.clients.consumer.internals.AutoOffsetResetStrategy;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
@@ -35,21 +33,13 @@ final class Positions {
 
   private final Lanes lanes;
   private final Backlog backlog;
-  private final AutoOffsetResetStrategy start;
+  private final Start start;
   private final List<Lane> beginning = new ArrayList<>();
 
-  Positions(Lanes lanes, Backlog backlog, AutoOffsetResetStrategy start) {
+  Positions(Lanes lanes, Backlog backlog, Start start) {
     this.lanes = lanes;
     this.backlog = backlog;
     this.start = start;
-  }
-
-  /** Where a consumer with these settings begins if its group has no offset. */
-  static AutoOffsetResetStrategy startOf(Map<String, ?> settings) {
-    Object chosen = settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG);
-    return chosen == null
-        ? AutoOffsetResetStrategy.EARLIEST
-        : AutoOffsetResetStrategy.fromString(chosen.toString().trim());
   }
 
   void begin(NoOffsetForPartitionException missing) {
@@ -59,7 +49,7 @@ final class Positions {
       case EARLIEST -> consumer.seekToBeginning(partitions);
       case LATEST -> consumer.seekToEnd(partitions);
       case BY_DURATION -> {
-        long since = Math.max(0, start.timestamp().orElseThrow());
+        long since = Math.max(0, System.currentTimeMillis() - start.ago().toMillis());
         var found = consumer.offsetsForTimes(Maps.toMap(partitions, partition -> since));
         for (TopicPartition partition : partitions) {
           var first = found.get(partition);
@@ -72,7 +62,7 @@ final class Positions {
       }
       case NONE -> throw missing;
     }
-    if (start.type() != AutoOffsetResetStrategy.StrategyType.EARLIEST) {
+    if (start.type() != Start.Type.EARLIEST) {
       partitions.forEach(partition -> beginning.add(lanes.of(partition)));
     }
   }
@@ -123,7 +113,7 @@ final class Positions {
   }
 
   private void passExpired(Lane lane, long offset, long first) {
-    if (start.type() == AutoOffsetResetStrategy.StrategyType.NONE) {
+    if (start.type() == Start.Type.NONE) {
       lanes.rest(lane);
     } else {
       // Only the position moves, since records before the gap may still be waiting.

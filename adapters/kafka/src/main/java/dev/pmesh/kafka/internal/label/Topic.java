@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Origin;
 import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
@@ -16,6 +17,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Subjects;
 import dev.pmesh.policy.Verdict;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
 
   final byte[] nameBytes;
   public final Target target;
+  public final Origin origin;
 
   /**
    * What one version says of it.
@@ -58,7 +61,7 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
     /** The label under which a record is checked. It is its member's, whoever writes it. */
     public Label onWrite(Label writers, byte @Nullable [] key, Headers headers) {
       if (subject == null) {
-        return aggregates ? writers : writers.singledOut();
+        return aggregates ? writers.about(writers.subjects().asAggregate()) : writers.singledOut();
       }
       return writers.about(subject.of(key, headers));
     }
@@ -87,6 +90,7 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
     this.nameBytes = name.getBytes(UTF_8);
     this.qualified = Qualifier.TOPIC.name(name);
     this.target = gate.target(qualified).asStore();
+    this.origin = new Origin(qualified, List.of());
   }
 
   /** Checks a label that a zone writes here, under the policy that the gate has just given. */

@@ -1,6 +1,7 @@
 package dev.pmesh.kafka.internal.produce;
 
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.internal.client.ClientVersion;
 import dev.pmesh.kafka.internal.client.StandIn;
 import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.kafka.internal.label.Topic;
@@ -9,6 +10,7 @@ import dev.pmesh.policy.Policy;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.metrics.Monitorable;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +57,23 @@ final class Checked {
   /**
    * Seals inside the client, since a tracing agent adds its headers as the client's send begins.
    */
-  static final class Sealer extends StandIn implements Serializer<Checked> {
-    Sealer(List<?> plugins) {
+  static class Sealer extends StandIn implements Serializer<Checked> {
+    private Sealer(List<?> plugins) {
       super(plugins);
+    }
+
+    static Sealer of(List<?> plugins) {
+      return ClientVersion.IS_RECENT ? Monitored.over(plugins) : new Sealer(plugins);
+    }
+
+    private static final class Monitored extends Sealer implements Monitorable {
+      Monitored(List<?> plugins) {
+        super(plugins);
+      }
+
+      static Sealer over(List<?> plugins) {
+        return new Monitored(plugins);
+      }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.pmesh.kafka.internal.produce;
 
+import dev.pmesh.kafka.internal.client.ClientVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,7 +81,11 @@ public final class Interceptors<K, V> implements AutoCloseable {
   private void tell(RecordMetadata metadata, @Nullable Exception failure, Headers headers) {
     for (ProducerInterceptor<K, V> interceptor : all) {
       try {
-        interceptor.onAcknowledgement(metadata, failure, headers);
+        if (ClientVersion.IS_RECENT) {
+          interceptor.onAcknowledgement(metadata, failure, headers);
+        } else {
+          interceptor.onAcknowledgement(metadata, failure);
+        }
       } catch (RuntimeException e) {
         LOG.warn("An interceptor failed after a send", e);
       }

@@ -1,5 +1,6 @@
 package dev.pmesh.kafka.internal.produce;
 
+import dev.pmesh.kafka.internal.client.ClientVersion;
 import dev.pmesh.kafka.internal.client.Clients;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Gives the application's partitioner the key and value that were sent, as a stock client does.
  * Public only so that Kafka can create it.
  */
-public final class Partitioning implements Partitioner, Monitorable {
+public class Partitioning implements Partitioner {
   private static final String SETTING = ProducerConfig.PARTITIONER_CLASS_CONFIG;
   private static final String CHOSEN = "pmesh." + SETTING;
 
@@ -38,7 +39,9 @@ public final class Partitioning implements Partitioner, Monitorable {
   static Map<String, Object> insertedIn(Map<String, Object> settings) {
     Map<String, Object> changed = new HashMap<>(settings);
     if (settings.get(SETTING) != null) {
-      changed.put(CHOSEN, changed.put(SETTING, Partitioning.class));
+      changed.put(
+          CHOSEN,
+          changed.put(SETTING, ClientVersion.IS_RECENT ? Monitored.class : Partitioning.class));
     }
     return changed;
   }
@@ -69,7 +72,9 @@ public final class Partitioning implements Partitioner, Monitorable {
     return partition;
   }
 
-  @Override
+  /** For the clients that have this interface. */
+  public static final class Monitored extends Partitioning implements Monitorable {}
+
   public void withPluginMetrics(PluginMetrics metrics) {
     if (chosen instanceof Monitorable monitored) {
       monitored.withPluginMetrics(metrics);

@@ -55,8 +55,8 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
     this.kafka = kafka;
     this.gate = kafka.gate();
     this.settings = new HashMap<>(settings);
-    var keys = new StandIn.ForBytes(forKeys);
-    var values = new Checked.Sealer(forValues);
+    var keys = StandIn.ForBytes.of(forKeys);
+    var values = Checked.Sealer.of(forValues);
     this.clients =
         () -> kafka.clients().producer(Partitioning.insertedIn(this.settings), keys, values);
     this.wire = clients.get();

@@ -13,7 +13,7 @@ public final class Parcel {
   private final boolean sealed;
   private final boolean passedOn;
 
-  /** Whether a worker puts it back in the pool that it was borrowed from. */
+  /** Whether it goes back to the pool that it was borrowed from. */
   private final boolean returned;
 
   /** The thread that has taken it, while it is not opened. */
@@ -27,7 +27,7 @@ public final class Parcel {
     this.ofSender = ofSender;
     this.sealed = item instanceof Sealed;
     this.passedOn = ofSender.hasReceived(item);
-    this.returned = shelf.endLoan(item) && ofSender.isAWorker() && !ofSender.hasWorkFrom(shelf);
+    this.returned = shelf.endLoan(item) && ofSender.mayReturnTo(shelf);
   }
 
   static Parcel send(Errand.Sender sender, Shelf shelf, Object item) {
@@ -66,9 +66,9 @@ public final class Parcel {
     return sealed;
   }
 
-  /** Whether its sender only keeps it in the queue, so that it is no work. */
+  /** Whether it is no work. Only a borrowed object that goes back to its pool is none. */
   public boolean isStored() {
-    return !sealed && (returned || (!passedOn && ofSender.storesIn(shelf)));
+    return !sealed && returned;
   }
 
   /**
@@ -76,6 +76,6 @@ public final class Parcel {
    * from does not, or senders that each empty a queue and add one would form an endless chain.
    */
   public boolean carriesOn() {
-    return passedOn || !ofSender.hasAsked(shelf);
+    return passedOn || !ofSender.hasWorkFrom(shelf);
   }
 }

@@ -75,13 +75,7 @@ public final class Parcels {
   public static void mayHaveBorrowed(Shelf shelf, Object item) {
     if (Errand.owner() instanceof Errand.Sender taker && !taker.takings().hasWorkFrom(shelf)) {
       shelf.lend(item);
-    }
-  }
-
-  /** This thread has asked the queue for items, and has {@linkplain #taken had} them. */
-  public static void asked(Shelf shelf) {
-    if (Errand.owner() instanceof Errand.Sender asker) {
-      asker.takings().asked(shelf);
+      taker.takings().borrowed(shelf);
     }
   }
 

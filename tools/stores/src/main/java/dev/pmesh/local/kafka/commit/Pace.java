@@ -60,6 +60,15 @@ public final class Pace {
         : 0;
   }
 
+  /**
+   * How long a fetch is to be held, if the last was due at that time. One that has missed its beat,
+   * as across a network, is late already.
+   */
+  int millisToHold(long lastDueMillis, long nowMillis) {
+    boolean missed = nowMillis / beatMillis > lastDueMillis / beatMillis;
+    return missed && !fixed ? 0 : millisToNextBeat(nowMillis);
+  }
+
   /** So many bytes end the wait for a beat. */
   int enoughBytes() {
     return fixed ? ENOUGH_BYTES_IF_FIXED : ENOUGH_BYTES;

@@ -16,6 +16,7 @@ public final class Rounds {
   private long fetchedNanos = System.nanoTime();
   private long appendedNanos;
   private long syncedNanos;
+  private long dueMillis;
 
   Rounds(Journal journal) {
     this.journal = journal;
@@ -29,7 +30,9 @@ public final class Rounds {
     appendedNanos = System.nanoTime();
     journal.awaitAll();
     syncedNanos = System.nanoTime();
-    int millis = journal.pace.millisToNextBeat(System.currentTimeMillis());
+    long now = System.currentTimeMillis();
+    int millis = journal.pace.millisToHold(dueMillis, now);
+    dueMillis = now + millis;
     if (millis > 0 && (hadRecords || journal.pace.fixed)) {
       HeldFetch.hold(fetch, millis, journal.pace.enoughBytes());
     }

@@ -20,6 +20,16 @@ class PaceTest {
   }
 
   @Test
+  void aFetchThatHasMissedItsBeatIsNotHeldForTheNext() {
+    Pace pace = new Pace(null);
+    pace.appended(100, 1000);
+    assertThat(pace.millisToHold(1000, 1001)).isEqualTo(3);
+    assertThat(pace.millisToHold(1000, 1005)).isZero();
+    assertThat(pace.millisToHold(1005, 1006)).isEqualTo(2);
+    assertThat(new Pace("4").millisToHold(1000, 1005)).isEqualTo(3);
+  }
+
+  @Test
   void aFixedBeatHoldsAtAnyLoad() {
     assertThat(new Pace("10").millisToNextBeat(1003)).isEqualTo(7);
     assertThatThrownBy(() -> new Pace("10ms")).hasMessageContaining(Pace.FIXED);

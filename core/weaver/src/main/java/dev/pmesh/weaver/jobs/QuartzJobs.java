@@ -1,0 +1,131 @@
+package dev.pmesh.weaver.jobs;
+
+import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
+import static net.bytebuddy.matcher.ElementMatchers.nameStartsWith;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+
+import com.google.auto.service.AutoService;
+import com.google.common.primitives.Primitives;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.authors.Profile;
+import dev.pmesh.weaver.heap.DirectCall;
+import dev.pmesh.weaver.marks.Mark;
+import dev.pmesh.weaver.runtime.OpensScope;
+import dev.pmesh.weaver.runtime.Reflected;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
+import java.io.Serializable;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives zones to Quartz's jobs, and to its own use of a database. Quartz copies a job's data many
+ * times, so each job runs with the label of all jobs' data.
+ */
+@AutoService(Weaving.class)
+public final class QuartzJobs implements Weaving {
+  private static final Mark DATA = new Mark(Label.PUBLIC, null);
+  private static final String ROUTE = "scheduled";
+  private static final Set<String> IMMUTABLE = Set.of("java.math", "java.time");
+
+  /** Also covers the names and times of jobs, whoever scheduled them. */
+  private static final Mark STORED = new Mark(Label.PUBLIC, null);
+
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise("org.quartz.utils.DirtyFlagMap", namedOneOf("put", "putAll"), Put.class);
+    weaver.advise("org.quartz.core.JobRunShell", named("run"), Run.class);
+    String scheduler = "org.quartz.core.QuartzScheduler";
+    weaver.advise(
+        scheduler, nameMatches("(add|trigger|(re)?schedule)(Jobs?|Calendar)"), Schedule.class);
+    weaver.advise(scheduler, nameStartsWith("notifyJobStore"), Finish.class);
+    String store = "org.quartz.impl.jdbcjobstore.JobStore";
+    weaver.advise(
+        store + "Support",
+        namedOneOf("executeInNonManagedTXLock", "doRecoverMisfires", "doCheckin"),
+        UseDatabase.class);
+    weaver.advise(store + "CMT", named("executeInLock"), UseDatabase.class);
+  }
+
+  private static Label all() {
+    return DATA.settle().join(STORED.settle());
+  }
+
+  static final class Put {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.AllArguments Object[] arguments) {
+      Label label = Custody.ofResults();
+      if (!DATA.settle().covers(label)
+          && Profile.isBare(arguments[arguments.length - 1])
+          && DirectCall.isOf("org.quartz.")) {
+        DATA.join(label);
+      }
+    }
+  }
+
+  static final class Run extends Job.Around {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      return Job.begin(Custody.of(DATA.settle()), ROUTE, all());
+    }
+  }
+
+  static final class Schedule {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter() {
+      STORED.join(Custody.ofResults());
+    }
+  }
+
+  /**
+   * What a job has read labels Quartz's rows, and so all later jobs, only if its data could have
+   * taken it in with no put.
+   */
+  static final class Finish extends OpensScope {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter(@Advice.Argument(0) Object trigger, @Advice.Argument(1) Object job) {
+      if (hasAlterableData(job) || hasAlterableData(trigger)) {
+        DATA.join(Custody.ofResults());
+      }
+      return Custody.of(all()).resume(Tenure.TASK);
+    }
+
+    private static boolean hasAlterableData(Object holder) {
+      Map<?, ?> data = (Map<?, ?>) Reflected.call(holder, "getJobDataMap");
+      return data.values().stream().anyMatch(Finish::isAlterable);
+    }
+
+    /** What cannot be stored, such as a bean, is a shared object like any other. */
+    private static boolean isAlterable(@Nullable Object value) {
+      return value instanceof Serializable
+          && Profile.isBare(value)
+          && !(value instanceof String || value instanceof Enum<?> || value instanceof UUID)
+          && !Primitives.isWrapperType(value.getClass())
+          && (value.getClass().isArray() || !IMMUTABLE.contains(value.getClass().getPackageName()));
+    }
+  }
+
+  static final class UseDatabase {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter() {
+      return Job.enter(ROUTE, all());
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object entered) {
+      if (entered instanceof Scope scope) {
+        Label read = scope.zone().label();
+        DATA.join(read);
+        scope.close();
+        Custody.gainOrKeep(read, "Quartz's tables");
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.pmesh.weaver.tracing;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.marks.Mark;
+import dev.pmesh.weaver.runtime.Reflected;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Spans or log records with the same categories, which leave or are blocked together. */
+final class Batch {
+  private static final ThreadLocal<@Nullable Batch> EXPORTING = new ThreadLocal<>();
+
+  private final List<Object> items = new ArrayList<>();
+  private Label label = Label.PUBLIC;
+  private volatile BooleanSupplier over = () -> false;
+
+  /** An item with no mark was wrapped or copied by a processor, and may hold anything. */
+  static Collection<Batch> split(Gate gate, Collection<?> items) {
+    Map<Label, Batch> batches = new LinkedHashMap<>();
+    for (Object item : items) {
+      Mark mark = Mark.find(item);
+      Label label = mark == null ? gate.everHeld() : mark.settle();
+      Batch batch = batches.computeIfAbsent(label.withoutSubjects(), first -> new Batch());
+      batch.items.add(item);
+      batch.label = batch.label.join(label);
+    }
+    return batches.values();
+  }
+
+  /** The one that this thread is handing to an exporter. */
+  static @Nullable Batch current() {
+    return EXPORTING.get();
+  }
+
+  Label label() {
+    return label;
+  }
+
+  /** Whether the exporter has done with it. */
+  boolean isOver() {
+    return over.getAsBoolean();
+  }
+
+  /** Exports it in a zone of its own. Gives the exporter's result, unless it was blocked. */
+  Optional<Object> export(Gate gate, Object exporter, Method export) throws Throwable {
+    Batch outer = EXPORTING.get();
+    EXPORTING.set(this);
+    try (Scope own = gate.open(label, Spans.ORIGIN, null).bind()) {
+      Object result = export.invoke(exporter, items);
+      over = () -> (boolean) Reflected.call(result, "isDone");
+      return Optional.of(result);
+    } catch (InvocationTargetException e) {
+      over = () -> true;
+      if (e.getCause() instanceof BlockedException) {
+        return Optional.empty();
+      }
+      throw e.getCause();
+    } finally {
+      EXPORTING.set(outer);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.pmesh.weaver.tracing;
+
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.sun.net.httpserver.HttpServer;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.sdk.trace.ReadableSpan;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.data.DelegatingSpanData;
+import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CollectorTest {
+  @AutoClose("destroy")
+  private Process collector;
+
+  @AutoClose private GuardedProcess app;
+  private BufferedReader arrived;
+  private String address;
+
+  /** Prints its port, and then the name of each span. */
+  static final class Collector {
+    public static void main(String[] none) throws IOException {
+      var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server.createContext(
+          "/",
+          call -> {
+            String body = new String(call.getRequestBody().readAllBytes(), ISO_8859_1);
+            Pattern.compile("<<(\\w+)>>")
+                .matcher(body)
+                .results()
+                .forEach(name -> System.out.println(name.group(1)));
+            call.sendResponseHeaders(200, -1);
+          });
+      server.start();
+      System.out.println(server.getAddress().getPort());
+    }
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    collector = GuardedProcess.jvm(Collector.class).start();
+    arrived = collector.inputReader(ISO_8859_1);
+    address = "127.0.0.1:" + arrived.readLine();
+    app = new GuardedProcess("net:" + address, "ads" + STATELESS);
+  }
+
+  @Test
+  void aCollectorGetsAllSpansButTheForbiddenOnes() {
+    var exporter =
+        OtlpHttpSpanExporter.builder()
+            .setEndpoint("http://" + address)
+            .setTimeout(Duration.ofMinutes(1))
+            .build();
+    var batches = BatchSpanProcessor.builder(exporter).setScheduleDelay(Duration.ofMillis(100));
+    try (var tracing = SdkTracerProvider.builder().addSpanProcessor(batches.build()).build()) {
+      assertThat(exported(tracing)).containsExactlyInAnyOrder("nearby", "home");
+      assertThat(app.mesh.audit()).isNotEmpty();
+
+      app.mesh.apply(
+          GuardedProcess.policy("net:" + address, "ads" + STATELESS)
+              .replace("allow: [matchmaking, ads]", "allow: [matchmaking]"));
+      assertThat(exported(tracing)).containsExactly("home");
+    }
+  }
+
+  @Test
+  void aWrappedSpanHasAllThatTheProcessHasHeld() {
+    var exporter =
+        OtlpHttpSpanExporter.builder()
+            .setEndpoint("http://" + address)
+            .setTimeout(Duration.ofMinutes(1))
+            .build();
+    try (var tracing = SdkTracerProvider.builder().build();
+        var batches =
+            BatchSpanProcessor.builder(exporter).setScheduleDelay(Duration.ofMillis(100)).build()) {
+      for (String route : List.of("nearby", "faith")) {
+        try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+            Scope request = app.enforcer.enter(route)) {
+          batches.onEnd(wrapped(span(tracing, route)));
+        }
+        // Two rounds, as the batches of one may arrive in any order.
+        List<String> names = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+          try (Scope request = app.enforcer.enter("home")) {
+            batches.onEnd(span(tracing, "end"));
+          }
+          arrived.lines().takeWhile(name -> !name.equals("end")).forEach(names::add);
+        }
+        assertThat(names).isEqualTo(route.equals("faith") ? List.of() : List.of(route));
+      }
+    }
+  }
+
+  private static ReadableSpan span(SdkTracerProvider tracing, String name) {
+    return (ReadableSpan) tracing.get("server").spanBuilder("<<" + name + ">>").startSpan();
+  }
+
+  private static ReadableSpan wrapped(ReadableSpan span) {
+    return Reflection.newProxy(
+        ReadableSpan.class,
+        (proxy, method, arguments) ->
+            method.getName().equals("toSpanData")
+                ? new DelegatingSpanData(span.toSpanData()) {}
+                : method.invoke(span, arguments));
+  }
+
+  /** Traces a request of each route, and gives the spans that arrive. */
+  private List<String> exported(SdkTracerProvider tracing) {
+    for (String route : List.of("faith", "nearby", "home")) {
+      try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+          Scope request = app.enforcer.enter(route)) {
+        tracing.get("server").spanBuilder("<<" + route + ">>").startSpan().end();
+      }
+    }
+    tracing.forceFlush().join(1, TimeUnit.MINUTES);
+    try (Scope request = app.enforcer.enter("home")) {
+      tracing.get("server").spanBuilder("<<end>>").startSpan().end();
+    }
+    return arrived.lines().takeWhile(name -> !name.equals("end")).toList();
+  }
+}
