@@ -12,11 +12,8 @@ import java.util.Optional;
 public record Topology(int format, Shape shape, List<Place> nodes) {
   static final int FORMAT = 1;
 
-  /** It adds {@code database_hosts}, and is written only where that is set. */
-  private static final int SHARING_FORMAT = 2;
-
   public Topology {
-    if (format != FORMAT && format != SHARING_FORMAT) {
+    if (format != FORMAT) {
       throw new IllegalArgumentException("format " + format + " is not known to this release");
     }
     nodes = List.copyOf(nodes);
@@ -27,8 +24,7 @@ public record Topology(int format, Shape shape, List<Place> nodes) {
    * port, every machine works out the same topology.
    */
   public static Topology of(Shape shape) {
-    int format = shape.databaseHosts() == 0 ? FORMAT : SHARING_FORMAT;
-    return new Topology(format, shape, new Placer(shape).placeAll());
+    return new Topology(FORMAT, shape, new Placer(shape).placeAll());
   }
 
   public List<Place> roots() {
