@@ -24,8 +24,6 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>examples/starter/**</include>
-        <include>packaging/systemd/**</include>
-        <include>packaging/kubernetes/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>
