@@ -93,7 +93,7 @@ final class GuardedCall<T> {
             text.typedFor(values, toDescribe),
             List.of(Values.toDriver(values)),
             trip.writes(),
-            isLookup || trip.appends() ? trip.deadline() : null,
+            trip.appends() ? trip.deadline() : null,
             statement.deadline(),
             toDescribe ? none -> described(trip, text, none) : rows -> answered(trip, text, rows),
             failure -> in(asker, () -> failed(trip, text, failure)));

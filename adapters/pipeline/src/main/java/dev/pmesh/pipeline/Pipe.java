@@ -26,7 +26,6 @@ final class Pipe implements ShardDataSource.Line {
       "SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.current_setting('cluster_name')";
   private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long COMMIT_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Hears, on the loop, of each change that may let more be sent. */
   interface Owner {
@@ -39,7 +38,6 @@ final class Pipe implements ShardDataSource.Line {
   /** It keeps its place after its caller has been told, as the answer still comes. */
   private static final class Sent {
     final Request request;
-    final long at = System.nanoTime();
     boolean over;
 
     Sent(Request request) {
@@ -60,7 +58,6 @@ final class Pipe implements ShardDataSource.Line {
   private @Nullable PgConnectionImpl connection;
   private @Nullable String serverName;
   private long lastUsed = System.nanoTime();
-  private long fastestAnswer = ANSWER_NANOS;
   private boolean closed;
 
   /** Whether the server has warned that no standby confirmed the commit that it answers next. */
@@ -121,12 +118,6 @@ final class Pipe implements ShardDataSource.Line {
     return sent.size();
   }
 
-  /** Whether an answer is taking much longer than the network needs. */
-  boolean lags() {
-    Sent oldest = sent.peek();
-    return oldest != null && System.nanoTime() - oldest.at > 2 * fastestAnswer + LAG_NANOS;
-  }
-
   void send(Request request) {
     if (closed) {
       request.onFailure().accept(new SQLException("the connection was lost", Request.UNSENT));
@@ -158,7 +149,6 @@ final class Pipe implements ShardDataSource.Line {
     sent.remove();
 
     lastUsed = System.nanoTime();
-    fastestAnswer = Math.min(fastestAnswer, lastUsed - one.at);
     answered = true;
     waiting = !sent.isEmpty();
     if (unconfirmed) {

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pipes to the primary for one kind of statement, and those that wait for room. A server runs a
  * pipe's statements in series, so another is opened when all are backed up.
- *
- * <p>Reads wait here while their server lags, and then go together. Most of a lone read's cost is
- * its packets and wake-ups, so a server that falls behind gets less to do for each.
  */
 final class Pipes implements Pipe.Owner {
   /**
@@ -95,21 +92,16 @@ final class Pipes implements Pipe.Owner {
           best = pipe;
         }
       }
-      boolean reads = !backlog.element().writes();
-      boolean sharesCommit = !reads && shares(backlog.element());
-      Size fitting = sharesCommit ? Size.SHARED : size;
-      int most = sharesCommit ? fitting.most : allowance.pipes();
-      int held = reads ? backlog.size() : 0;
+      boolean shares = shares(backlog.element());
+      Size fitting = shares ? Size.SHARED : size;
+      int most = shares ? fitting.most : allowance.pipes();
       if (!opening
           && pipes.size() < most
           && (best == null
-              || (best.depth() + held >= fitting.crowded && System.nanoTime() - growsFrom >= 0))) {
+              || (best.depth() >= fitting.crowded && System.nanoTime() - growsFrom >= 0))) {
         openAnother();
       }
-      if (best == null
-          || best.depth() >= fitting.full
-          || (reads && best.lags())
-          || backlog.isEmpty()) {
+      if (best == null || best.depth() >= fitting.full || backlog.isEmpty()) {
         return;
       }
       allowance.noteSent();

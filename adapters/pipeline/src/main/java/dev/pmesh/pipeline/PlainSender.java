@@ -43,7 +43,7 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
             text.typedFor(values, toDescribe),
             List.of(Values.toDriver(values)),
             writes,
-            text.mayShare() ? Double.POSITIVE_INFINITY : null,
+            text.isAppend() ? Double.POSITIVE_INFINITY : null,
             statement.deadline(),
             rows -> {
               text.noteAnswer();

@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * One statement on its way through a pipe.
  *
  * @param values for each of its runs, which are one transaction
- * @param commitsBy null unless it may share its transaction with others of its text. Then it is the
- *     time by the server's clock after which the statement fails, and may be infinite
+ * @param commitsBy null unless it may share its commit with others of its text. Then it is the time
+ *     by the server's clock after which the statement fails, and may be infinite
  * @param deadline by {@link System#nanoTime}
  * @param onAnswer runs on the loop and in no zone, and must not throw
  * @param onFailure runs in its place
@@ -38,9 +37,6 @@ record Request(
 
   /** The state of a statement that never reached the server, which is SQL's for a cancelled one. */
   static final String UNSENT = "57014";
-
-  /** Reads that go together have one deadline, so theirs may be only so far apart. */
-  private static final long NEAR_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final Text.Cache OWN = new Text.Cache();
 
@@ -81,10 +77,7 @@ record Request(
   }
 
   boolean mayShareWith(Request other) {
-    return commitsBy != null
-        && other.commitsBy != null
-        && text.equals(other.text)
-        && (writes || Math.abs(deadline - other.deadline) < NEAR_NANOS);
+    return commitsBy != null && other.commitsBy != null && text.equals(other.text);
   }
 
   Request answeredBy(Consumer<RowSet<io.vertx.sqlclient.Row>> other) {
@@ -96,20 +89,18 @@ record Request(
   }
 
   /**
-   * Appends or reads in one transaction. The last to run has the earliest limit, and so checks for
-   * all. An error may be any one's, so each then tries again alone.
+   * Appends that commit together. The last to run has the earliest limit, and so checks for all. An
+   * error may be any one's, so each then tries again alone.
    */
-  static Request together(List<Request> each, BiConsumer<List<Request>, SQLException> again) {
-    List<Request> all = new ArrayList<>(each);
-    boolean writes = each.get(0).writes;
-    Request last = Collections.max(each, (a, b) -> Long.signum(a.deadline - b.deadline));
+  static Request together(List<Request> appends, BiConsumer<List<Request>, SQLException> again) {
+    List<Request> all = new ArrayList<>(appends);
     all.sort(Comparator.comparingDouble(one -> -requireNonNull(one.commitsBy)));
     return new Request(
         all.get(0).text,
         all.stream().map(one -> one.values.get(0)).toList(),
-        writes,
+        true,
         null,
-        (writes ? each.get(0) : last).deadline,
+        appends.get(0).deadline,
         first -> {
           RowSet<io.vertx.sqlclient.Row> rows = first;
           for (Request one : all) {

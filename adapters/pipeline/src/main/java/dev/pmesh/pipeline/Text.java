@@ -35,7 +35,7 @@ final class Text {
       Pattern.compile("(?i)\\b(NOTHING|WHERE|SELECT)\\b");
 
   private final @Nullable NativeQuery query;
-  private final boolean mayShare;
+  private final boolean append;
   private final Map<List<String>, String> byTypes = new ConcurrentHashMap<>();
 
   /** Goes around the statement. */
@@ -50,11 +50,10 @@ final class Text {
 
   private Text(String sql) {
     this.query = parse(sql);
-    SqlCommandType type = query == null ? SqlCommandType.BLANK : query.command.getType();
-    // A function may leave something behind in its transaction.
-    this.mayShare =
-        (type == SqlCommandType.INSERT && !MAY_SKIP_ITS_ROW.matcher(sql).find())
-            || (type == SqlCommandType.SELECT && !sql.contains("("));
+    this.append =
+        query != null
+            && query.command.getType() == SqlCommandType.INSERT
+            && !MAY_SKIP_ITS_ROW.matcher(sql).find();
   }
 
   /** The texts that go to one database. */
@@ -94,9 +93,8 @@ final class Text {
     lockWaitsInARow = 0;
   }
 
-  /** Whether its runs may share a transaction, where no guard says so. */
-  boolean mayShare() {
-    return mayShare;
+  boolean isAppend() {
+    return append;
   }
 
   boolean isSelect() {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -13,7 +12,6 @@ final class SlowLink implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile int delayMillis;
-  private volatile CountDownLatch gate = new CountDownLatch(0);
 
   SlowLink(int port) throws IOException {
     var unused =
@@ -35,7 +33,6 @@ final class SlowLink implements AutoCloseable {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[1 << 16];
       for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
-        gate.await();
         Thread.sleep(slowly ? delayMillis : 0);
         to.getOutputStream().write(buffer, 0, count);
       }
@@ -45,12 +42,6 @@ final class SlowLink implements AutoCloseable {
 
   int port() {
     return listener.getLocalPort();
-  }
-
-  /** Lets nothing through until the result is closed. */
-  AutoCloseable hold() {
-    gate = new CountDownLatch(1);
-    return gate::countDown;
   }
 
   void delay(int millis) {
