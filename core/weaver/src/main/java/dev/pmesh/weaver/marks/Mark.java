@@ -27,12 +27,6 @@ public final class Mark {
   private static final AtomicReferenceFieldUpdater<Mark, @Nullable Source> SOURCES =
       AtomicReferenceFieldUpdater.newUpdater(Mark.class, Source.class, "sources");
 
-  private static final AtomicReferenceFieldUpdater<Mark, Label> LABEL =
-      AtomicReferenceFieldUpdater.newUpdater(Mark.class, Label.class, "label");
-  private static final AtomicReferenceFieldUpdater<Mark, @Nullable Custody> MAKER =
-      AtomicReferenceFieldUpdater.newUpdater(Mark.class, Custody.class, "maker");
-
-  @SuppressWarnings("NullAway.Init") // The constructor sets it through LABEL.
   private volatile Label label;
 
   /** The marks of futures whose outcome may become this one's with no callback to see it. */
@@ -50,15 +44,14 @@ public final class Mark {
   private boolean removed;
 
   /** What that task may have captured. It outlasts the ticket. */
-  private Label captured = Label.PUBLIC;
+  private volatile Label captured = Label.PUBLIC;
 
   private record Source(Mark mark, @Nullable Source next) {}
 
   public Mark(Label label, @Nullable Mark source) {
-    // Whoever shares the mark makes the fence.
-    LABEL.lazySet(this, label);
+    this.label = label;
     if (source != null) {
-      SOURCES.lazySet(this, new Source(source, null));
+      this.sources = new Source(source, null);
     }
   }
 
@@ -79,7 +72,7 @@ public final class Mark {
   public static void assign(Object holder, Mark mark) {
     Mark known = MarkTable.putIfAbsent(holder, mark);
     if (known != null) {
-      MAKER.lazySet(known, null);
+      known.maker = null;
       known.follow(mark);
     }
   }
@@ -96,7 +89,7 @@ public final class Mark {
   public static void made(Object future) {
     Custody custody = Custody.peek();
     if (custody.servesARequest() && !Callers.isInitialisingAClass()) {
-      MAKER.lazySet(of(future), custody);
+      of(future).maker = custody;
     }
   }
 
@@ -155,12 +148,11 @@ public final class Mark {
 
   @SuppressWarnings("ReferenceEquality") // Within one request it is nearly always the same object.
   public void join(Label more) {
-    Label known;
-    do {
-      known = label;
-    } while (known != more
-        && !known.covers(more)
-        && !LABEL.compareAndSet(this, known, known.join(more)));
+    if (label != more && !label.covers(more)) {
+      synchronized (this) {
+        label = label.join(more);
+      }
+    }
   }
 
   /** Gains whatever the source has when this one is settled. */
@@ -231,13 +223,8 @@ public final class Mark {
   }
 
   public Label captured() {
-    Ticket waiting;
-    Label known;
-    synchronized (this) {
-      waiting = ticket;
-      known = captured;
-    }
-    return waiting == null ? known : known.join(waiting.custody().label());
+    Ticket waiting = ticket();
+    return waiting == null ? captured : captured.join(waiting.custody().label());
   }
 
   public synchronized void capture(Label more) {

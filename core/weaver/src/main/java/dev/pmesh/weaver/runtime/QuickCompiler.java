@@ -9,22 +9,12 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps ASM, Byte Buddy and our own weavers from HotSpot's optimising compiler. It spends seconds
- * on their huge methods, and finishes when the weaving is over. See journal/agent-start.md.
+ * Keeps ASM and Byte Buddy from HotSpot's optimising compiler. It spends seconds on their huge
+ * methods, and finishes when the weaving is over. See journal/agent-start.md.
  */
 public final class QuickCompiler {
   private static final String DIRECTIVE =
-      """
-      [{match: ["net/bytebuddy/*.*", "org/objectweb/asm/*.*", "HEAP/ArrayCasts.*", "HEAP/Body.*",
-          "HEAP/Callees.*", "HEAP/CallWeaver.*", "HEAP/ClassWeaver.*", "HEAP/FieldWeaver.*",
-          "HEAP/InitialiserWeaver.*", "HEAP/JdkWeaver.weave*", "HEAP/LambdaWeaver.*",
-          "HEAP/Origins*.*", "HEAP/Outline.*", "HEAP/Role.*", "HEAP/VariableWeaver.*",
-          "RUNTIME/CalledMethods.*", "RUNTIME/CallSites.*", "RUNTIME/Kind*.*",
-          "RUNTIME/LoadedConstants.*", "RUNTIME/Transformer.*"],
-        c2: {Exclude: true}}]
-      """
-          .replace("HEAP", "dev/pmesh/weaver/heap")
-          .replace("RUNTIME", "dev/pmesh/weaver/runtime");
+      "[{match: [\"net/bytebuddy/*.*\", \"org/objectweb/asm/*.*\"], c2: {Exclude: true}}]";
   private static final String PACKAGE = "com.sun.management.internal";
 
   private QuickCompiler() {}

@@ -25,7 +25,6 @@ import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.Response;
 import org.apache.catalina.startup.Tomcat;
 import org.apache.catalina.valves.ValveBase;
-import org.apache.tomcat.util.modeler.Registry;
 import org.apache.tomcat.util.net.SSLHostConfig;
 import org.apache.tomcat.util.net.SSLHostConfigCertificate;
 import org.apache.tomcat.util.net.SSLUtil;
@@ -46,8 +45,6 @@ public final class HttpFront implements Closeable {
   public HttpFront(
       Enforcer enforcer, Program program, Owner owner, InetSocketAddress address, int port)
       throws IOException {
-    // Its beans for JMX would take megabytes.
-    Registry.disableRegistry();
     tomcat.setBaseDir(base.toString());
     SILENCED.forEach(logger -> logger.setLevel(Level.OFF));
     listen(address, enforcer.credentials());
