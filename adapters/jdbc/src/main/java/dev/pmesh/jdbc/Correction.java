@@ -73,7 +73,7 @@ public final class Correction {
     Table table = find(Installation.read(access), name);
     new HighWater(Control.of(gate), installation.name())
         .raise(access, Map.of(table.key(), approved.apply(Label.PUBLIC)));
-    return Queries.inTransaction(
+    return Locks.briefly(
         operator,
         () -> {
           // Nothing may join a label between the census and the update.

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseCheck {
   private static final String READERS = Queries.resource(DatabaseCheck.class, "readers.sql");
 
+  private static final String UNPROTECTED =
+      Queries.resource(DatabaseCheck.class, "unprotected.sql");
+
   static final String ANY_TABLE =
       """
       SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -49,7 +52,7 @@ public final class DatabaseCheck {
   private static final String OPEN_TABLE =
       """
       SELECT pmesh.name_of(rel) || ' or a view on it does not turn away a client with no guard: run ''pmesh sql enrol'''
-      FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE EXISTS (SELECT FROM pmesh.openings(rel)) LIMIT 1""";
+      FROM pmesh.ajar() rel LIMIT 1""";
 
   private DatabaseCheck() {}
 
@@ -162,6 +165,11 @@ public final class DatabaseCheck {
             : Queries.run(operator, OPEN_TABLE).stream().findFirst();
     for (int i = 0; open.isEmpty() && i < clients.size(); i++) {
       open = unguarded.problemThrough(clients.get(i));
+    }
+    if (open.isEmpty()) {
+      open =
+          Queries.run(operator, UNPROTECTED, (Object) services.toArray(String[]::new)).stream()
+              .findFirst();
     }
     open.ifPresent(problems::add);
     Triggers.problem(operator).ifPresent(problems::add);

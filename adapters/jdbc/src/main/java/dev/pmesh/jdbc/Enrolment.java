@@ -309,12 +309,15 @@ public final class Enrolment {
     List<Enrolled> enrolled = new ArrayList<>();
     for (List<String> some : Lists.partition(tables, TABLES_PER_TRANSACTION)) {
       enrolled.addAll(
-          Queries.list(
+          Locks.briefly(
               operator,
-              "SELECT pmesh.name_of(t), had_rows FROM unnest(?::text[]::regclass[]) t,"
-                  + " pmesh.enrol(t) had_rows WHERE had_rows IS NOT NULL",
-              row -> new Enrolled(row.getString(1), row.getBoolean(2)),
-              operator.createArrayOf("text", some.toArray())));
+              () ->
+                  Queries.list(
+                      operator,
+                      "SELECT pmesh.name_of(t), had_rows FROM unnest(?::text[]::regclass[]) t,"
+                          + " pmesh.enrol(t) had_rows WHERE had_rows IS NOT NULL",
+                      row -> new Enrolled(row.getString(1), row.getBoolean(2)),
+                      operator.createArrayOf("text", some.toArray()))));
     }
     return enrolled;
   }

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
 import java.sql.Connection;
@@ -13,9 +14,14 @@ final class Locks {
     briefly(operator, () -> Queries.run(operator, sql));
   }
 
-  static void briefly(Connection operator, Work<?> work) throws SQLException {
+  /** It joins a transaction that is under way, whose own limit then holds. */
+  @CanIgnoreReturnValue
+  static <T> T briefly(Connection operator, Work<T> work) throws SQLException {
+    if (!operator.getAutoCommit()) {
+      return work.run();
+    }
     try {
-      Queries.inTransaction(
+      return Queries.inTransaction(
           operator,
           () -> {
             Queries.run(operator, "SET LOCAL lock_timeout = '5s'");

@@ -28,7 +28,8 @@ final class OpenTables {
 
   private final Connection operator;
   private final Policy policy;
-  private final Schema schema;
+  private final Installation installation;
+  private Schema schema;
 
   /** An enrolled table, with all that its rows may have. */
   record Entry(
@@ -37,6 +38,7 @@ final class OpenTables {
   OpenTables(Connection operator, Installation installation, Policy policy) {
     this.operator = operator;
     this.policy = policy;
+    this.installation = installation;
     this.schema = new Schema(installation);
   }
 
@@ -148,6 +150,11 @@ final class OpenTables {
   }
 
   private Table load(Entry table) throws SQLException {
+    // Enrolling a partition that has rows changes the stamp, as a guard may at any time.
+    String stamp = Queries.run(operator, "SELECT pmesh.at(NULL)").get(0);
+    if (!stamp.equals(schema.stamp())) {
+      schema = new Schema(installation.at(stamp));
+    }
     return schema
         .find(Access.on(operator), table.schema, table.relation)
         .orElseThrow(() -> new SQLException(table.name + " is gone", "42P01"));

@@ -46,7 +46,7 @@ public final class Pruning {
             .orElseThrow(() -> new SQLException("no enrolled table is named " + table, "42P01"));
     // Rows from before enrolment have the table's source, which joins every read anyway.
     String covered = StoredLabel.text(tolerated) + ",-," + StoredLabel.text(Label.PUBLIC) + ",*";
-    return Queries.inTransaction(
+    return Locks.briefly(
         operator,
         () -> {
           Queries.run(operator, "LOCK TABLE " + name);

@@ -18,8 +18,9 @@ final class Scripts {
           "parts.sql",
           "members.sql",
           "tombstones.sql",
-          "unguarded.sql",
           "epoch.sql",
+          "row-security.sql",
+          "unguarded.sql",
           "sweeps.sql",
           "catalog.sql",
           "own.sql",
@@ -59,8 +60,7 @@ final class Scripts {
   private static final String CHANGED =
       "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel) OR EXISTS (SELECT FROM pmesh.misfits(rel))";
 
-  private static final String OPEN_TABLES =
-      "SELECT rel::oid FROM pmesh.tables WHERE EXISTS (SELECT FROM pmesh.openings(rel))";
+  private static final String OPEN_TABLES = "SELECT pmesh.ajar()::oid";
 
   private static final String GRANTS =
       """
@@ -137,7 +137,7 @@ final class Scripts {
   static void catchUp(Connection operator) throws SQLException {
     for (List<String> some :
         Lists.partition(Queries.run(operator, CHANGED), Enrolment.TABLES_PER_TRANSACTION)) {
-      Queries.run(operator, "SELECT pmesh.catch_up('{" + String.join(",", some) + "}')");
+      Locks.briefly(operator, "SELECT pmesh.catch_up('{" + String.join(",", some) + "}')");
     }
     // The doctor comes while a standby is down, and a later call would do the same again.
     Queries.run(

@@ -36,10 +36,8 @@ final class Triggers {
         DO $$
         DECLARE
           target regclass := %s;
-          held text;
+          held text := pmesh.labels_in(target);
         BEGIN
-          SET LOCAL pmesh.operator = on;
-          EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %%s', target) INTO held;
           PERFORM pmesh.note_arrival(target) WHERE held IS NOT NULL;
           IF held IS NOT NULL
             AND NOT (SELECT pmesh.covers(high_water || ',-,%s', held) FROM pmesh.tables WHERE rel = target) THEN

@@ -29,6 +29,9 @@ public final class Unenrolment {
       JOIN pg_attribute ON attrelid = rel AND attname = 'pmesh_label'
       JOIN pg_depend ON (refclassid, refobjid, refobjsubid, deptype) = ('pg_class'::regclass, attrelid, attnum, 'n')""";
 
+  /** Nothing would check their labels, and they would keep their row security with no policy. */
+  private static final String STRAYS = "SELECT pmesh.name_of(pmesh.strays())";
+
   private Unenrolment() {}
 
   /**
@@ -49,6 +52,11 @@ public final class Unenrolment {
       Scripts.repair(operator);
     }
     Installation found = Installation.read(access);
+    for (String stray : access.run(STRAYS)) {
+      throw new SQLException(
+          stray + " has labels, and is not enrolled: run 'pmesh sql enrol' first, or drop it",
+          "55000");
+    }
     List<String> obstacles = access.run(IN_THE_WAY);
     if (!obstacles.isEmpty()) {
       throw new SQLException(
@@ -69,8 +77,7 @@ public final class Unenrolment {
             .namedBy(policy));
 
     Locks.briefly(operator, STOP_GUARDS);
-    OpenTables tables =
-        new OpenTables(operator, found.at(access.run("SELECT pmesh.at(NULL)").get(0)), policy);
+    OpenTables tables = new OpenTables(operator, found, policy);
     if (!label.covers(approvedLabel(tables))) {
       throw new SQLException("a label rose meanwhile: run the command again", "40001");
     }

@@ -42,8 +42,7 @@ BEGIN
   INSERT INTO pmesh.tables (key, rel, names, columns, high_water, floor)
   SELECT free, target, ARRAY[name], coalesce(jsonb_object_agg(c, '[]'::jsonb), '{}'), label, label
   FROM pmesh.columns_of(target) c;
-  PERFORM pmesh.quietly(format(
-    'ALTER TABLE %s ALTER pmesh_label SET NOT NULL, ALTER pmesh_label DROP DEFAULT', target));
+  PERFORM pmesh.quietly(format('ALTER TABLE %s ALTER pmesh_label SET NOT NULL', target));
   PERFORM pmesh.share('SELECT, INSERT, UPDATE, DELETE ON ' || target);
   PERFORM pmesh.shut(target);
   PERFORM pmesh.watch(target);
@@ -77,10 +76,8 @@ BEGIN
   EXCEPTION WHEN feature_not_supported OR wrong_object_type THEN
     RETURN NULL;
   END;
-  PERFORM set_config('pmesh.operator', 'on', true);
   -- The table is locked, so it is read only if its rows can differ.
-  EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM (SELECT pmesh_label FROM %s LIMIT $1) r', target)
-  INTO label USING CASE WHEN NOT came_labelled THEN 1 END;
+  label := pmesh.labels_in(target, CASE WHEN NOT came_labelled THEN 1 END);
   has_rows := label IS NOT NULL;
   IF NOT has_rows AND pmesh.is_made_like_another(target, passport) THEN
     passport := NULL;
@@ -130,6 +127,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.release(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pmesh.reopen(target), pmesh.share('ALL ON ' || target, false);
+  PERFORM pmesh.unclose(part) FROM pmesh.closable(target) part;
   PERFORM pmesh.quietly(string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), ';'))
   FROM pg_trigger WHERE tgrelid = ANY (pmesh.parts(target)) AND tgparentid = 0
     AND tgfoid IN ('pmesh.on_bypass'::regproc, 'pmesh.on_cascade'::regproc);
@@ -170,10 +168,11 @@ BEGIN
   PERFORM pmesh.fit(pmesh.root(coalesce(tgrelid, objid))) FROM pg_event_trigger_ddl_commands()
   LEFT JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid) WHERE object_type IN ('table', 'trigger');
   -- A view or a policy would let others in.
-  PERFORM pmesh.close_table(rel) FROM pmesh.tables WHERE rel = ANY (ARRAY(
-    SELECT refobjid::regclass FROM pg_event_trigger_ddl_commands() made
+  PERFORM pmesh.close_table(part) FROM unnest(ARRAY(
+    SELECT DISTINCT refobjid FROM pg_event_trigger_ddl_commands() made
     LEFT JOIN pg_rewrite r ON made.classid = 'pg_class'::regclass AND ev_class = made.objid
     JOIN pg_depend d ON (d.classid, d.objid) = (coalesce(r.tableoid, made.classid), coalesce(r.oid, made.objid))
-    WHERE object_type IN ('view', 'rule', 'policy') AND refclassid = 'pg_class'::regclass));
+    WHERE object_type IN ('view', 'rule', 'policy') AND refclassid = 'pg_class'::regclass)) part
+  WHERE part IN (SELECT pmesh.closable(rel) FROM pmesh.tables WHERE rel IN (part, pmesh.root(part)));
   PERFORM pmesh.new_epoch();
 END $$;

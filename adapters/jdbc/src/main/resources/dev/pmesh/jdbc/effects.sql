@@ -69,12 +69,12 @@ DECLARE
   own pmesh.tables := t FROM pmesh.tables t WHERE rel = target;
   held text;
 BEGIN
-  PERFORM set_config('pmesh.operator', 'on', true);
   PERFORM pmesh.quietly(format('CREATE OR REPLACE TRIGGER pmesh_bypass AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE
     ON %1$s WHEN (pmesh.lacks_guard()) EXECUTE FUNCTION pmesh.on_bypass(%2$L);
     ALTER TABLE %1$s ENABLE ALWAYS TRIGGER pmesh_bypass', part, xmin)) FROM pg_inherits WHERE inhrelid = part;
-  PERFORM pmesh.close_table(part) WHERE NOT own.open;
-  EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM ONLY %s', part) INTO held;
+  PERFORM pmesh.unclose(part) WHERE own.open;
+  PERFORM pmesh.close_table(part);
+  held := pmesh.labels_in(part) FROM pg_class WHERE oid = part AND relkind = 'r';
   IF held IS NOT NULL THEN
     PERFORM pmesh.new_epoch(), pmesh.bring(target, held), pmesh.owe_sweep(target);
     PERFORM pmesh.inherit(target, true, passport) FROM pmesh.passport(part)

@@ -32,6 +32,6 @@ CREATE POLICY pmesh_guard_only ON pmesh.tombstones USING (pmesh.unguarded('pmesh
 -- What tells others why they are turned away.
 GRANT USAGE ON SCHEMA pmesh TO PUBLIC;
 GRANT EXECUTE ON FUNCTION pmesh.unguarded, pmesh.owner, pmesh.lacks_guard, pmesh.turn_away TO PUBLIC;
-GRANT EXECUTE ON FUNCTION pmesh.note_retyping TO PUBLIC;
+GRANT EXECUTE ON FUNCTION pmesh.is_owner, pmesh.dumps_whole, pmesh.note_retyping TO PUBLIC;
 -- Last, as in a dump: guards take the second as the sign that the rest is there.
 GRANT SELECT ON pmesh.admitted, pmesh.state TO PUBLIC;

@@ -53,8 +53,8 @@ SELECT
     WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'pmesh_label'
       AND attnotnull) THEN 'it has lost its label column'
     WHEN relpersistence <> 'p' THEN 'a crash would empty it'
-    WHEN relrowsecurity AND EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid
-      AND polname NOT IN ('pmesh_guard_only', 'pmesh_guard_too')) THEN 'it has row security'
+    WHEN relrowsecurity AND (NOT pmesh.policies(c.oid) <@ pmesh.mesh_policies()
+      OR row_security_active(c.oid) AND 'pmesh_guard_only' <> ALL (pmesh.policies(c.oid))) THEN 'it has row security'
   END AS unreadable,
   CASE
     WHEN relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)

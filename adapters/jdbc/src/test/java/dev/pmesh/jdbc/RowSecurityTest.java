@@ -1,0 +1,230 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.policy.Label;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An owner's commands see every row or fail, and leave row security as they found it. */
+@Tag("postgres18")
+class RowSecurityTest extends OnOwnDatabase {
+  private static final String POLICY =
+      Site.POLICY
+          + """
+            notes: []
+            t_tenants: []
+            t_narrow: []
+            t_dormant: []
+            t_parts: []
+          """;
+
+  private static final String TABLES =
+      """
+      CREATE TABLE t_tenants (id int PRIMARY KEY, tenant text);
+      INSERT INTO t_tenants VALUES (1, 'acme'), (2, 'zenith');
+      CREATE TABLE t_narrow AS TABLE t_tenants; CREATE TABLE t_dormant AS TABLE t_tenants;
+      CREATE TABLE t_parts (id int, tenant text) PARTITION BY LIST (id);
+      CREATE TABLE t_part1 PARTITION OF t_parts FOR VALUES IN (1);
+      CREATE TABLE t_part2 PARTITION OF t_parts FOR VALUES IN (2);
+      CREATE TABLE t_part3 PARTITION OF t_parts FOR VALUES IN (3);
+      INSERT INTO t_parts TABLE t_tenants; CREATE VIEW first_part AS TABLE t_part1;
+      CREATE POLICY own ON t_tenants USING (tenant = current_setting('app.tenant', true));
+      CREATE POLICY own ON t_narrow USING (id > 0);
+      CREATE POLICY few ON t_narrow AS RESTRICTIVE USING (id = 1 OR tenant LIKE '%)') WITH CHECK (id < 2);
+      CREATE POLICY few ON t_dormant AS RESTRICTIVE USING (false);
+      CREATE POLICY own ON t_part2 USING (false);
+      ALTER TABLE t_tenants ENABLE ROW LEVEL SECURITY; ALTER TABLE t_narrow ENABLE ROW LEVEL SECURITY;
+      ALTER TABLE t_part1 ENABLE ROW LEVEL SECURITY; ALTER TABLE t_part2 ENABLE ROW LEVEL SECURITY""";
+
+  private static final List<String> FILLED =
+      List.of("notes", "t_tenants", "t_narrow", "t_dormant", "t_parts");
+
+  private static final String PLAIN_DUMP = "pg_dump --schema-only | grep -v 'restrict '";
+
+  @BeforeEach
+  void fill() throws SQLException {
+    unguarded(TABLES);
+    site.mesh.apply(POLICY);
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    site.write("INSERT INTO notes (id) VALUES (2)", "religion");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Dump the database, Restore it", "Dump one table, Restore that"})
+  void theManualsBackupsKeepEveryRowAndLabel(String dump, String restore) throws Exception {
+    enrol();
+    succeed(manual(dump));
+    site.write("DELETE FROM notes WHERE id = 1");
+
+    succeed(manual(restore));
+
+    enrol();
+    assertWhole();
+  }
+
+  @Test
+  void theManualsBackupOfRowsKeepsEveryRowAndLabel() throws Exception {
+    enrol();
+    succeed(manual("Dump only the rows"));
+    try (Connection operator = site.operator()) {
+      Site.declarePublic(operator);
+      Site.run(
+          operator, "DELETE FROM members; DELETE FROM " + String.join("; DELETE FROM ", FILLED));
+      succeed(
+          "PGOPTIONS='-c %s=%s' %s"
+              .formatted(Loader.SETTING, Declarations.id(operator), manual("Put those back")));
+    }
+
+    enrol();
+    assertWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "t_tenants"})
+  void aDumpFailsIfTheOwnerHasForcedPoliciesOnItself(String open) throws Exception {
+    site.mesh.apply(opening(open, POLICY));
+    unguarded("ALTER TABLE t_tenants FORCE ROW LEVEL SECURITY");
+    enrol();
+    assertDumpFailsFor("t_tenants");
+    assertThat(site.admin("TABLE t_tenants")).isEmpty();
+
+    unguarded("ALTER TABLE t_tenants NO FORCE ROW LEVEL SECURITY");
+    theManualsBackupsKeepEveryRowAndLabel("Dump the database", "Restore it");
+  }
+
+  @Test
+  void aDumpFailsUntilEnrolmentHasMetANewPolicy() throws Exception {
+    unguarded("CREATE POLICY few ON notes AS RESTRICTIVE USING (id = 1)");
+    assertDumpFailsFor("notes");
+
+    enrol();
+    succeed(manual("Dump the database") + " && " + manual("Restore it"));
+    assertThat(asSuperuser("TABLE notes")).hasSize(2);
+  }
+
+  @Test
+  void tablesThatAreRestoredWithNoPolicyAreEnrolledWithTheirRows() throws Exception {
+    unguarded("CREATE TABLE t_unlisted AS SELECT 'quaker' AS faith");
+    enrol();
+    succeed(manual("Dump one table") + " -t t_unlisted");
+    unguarded("DROP TABLE notes, t_unlisted; DROP SCHEMA pmesh CASCADE");
+    assertThat(shell(manual("Restore that")).output()).contains("pmesh_guard_only");
+    site.mesh.apply(opening("notes", POLICY));
+
+    enrol();
+
+    assertBlocked(() -> site.ask("ads", "TABLE t_unlisted"));
+    assertThat(unguarded("TABLE notes")).hasSize(2);
+    assertWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "t_*"})
+  void enrollingAndUnenrollingLeavesAnEqualDump(String open) throws Exception {
+    unguarded("ALTER TABLE t_part3 ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
+    site.mesh.apply(opening("*", POLICY));
+    unenrol();
+    String before = succeed(PLAIN_DUMP);
+
+    site.mesh.apply(opening(open, POLICY));
+    enrol();
+    site.mesh.apply(POLICY);
+    enrol();
+    for (String table : List.of("t_tenants", "t_dormant", "t_part1", "t_part2", "first_part")) {
+      assertFails("42501", () -> unguarded("TABLE " + table));
+    }
+    succeed(manual("Dump the database") + " && " + manual("Restore it"));
+    enrol();
+    site.mesh.apply(opening("*", POLICY));
+    unenrol();
+
+    assertThat(succeed(PLAIN_DUMP)).isEqualTo(before);
+    for (String table : FILLED) {
+      assertThat(unguarded("TABLE " + table)).as(table).hasSize(2);
+    }
+  }
+
+  @Test
+  void aDetachedPartitionKeepsItsRowsThroughUnenrolment() throws SQLException {
+    enrol();
+    unguarded("ALTER TABLE t_parts DETACH PARTITION t_part1");
+    site.mesh.apply(opening("*", POLICY));
+
+    assertThatThrownBy(this::unenrol).hasMessageContainingAll("t_part1", "pmesh sql enrol");
+    enrol();
+    unenrol();
+
+    assertThat(unguarded("TABLE t_part1")).containsExactly("1|acme");
+  }
+
+  @Test
+  void commandsGiveUpOnALockAndGoOnWhenTheyAreRunAgain() throws SQLException {
+    try (Connection reader = site.lock("TABLE t_narrow; TABLE notes");
+        Connection operator = site.operator()) {
+      Site.run(operator, "SET statement_timeout = '1min'");
+      assertFails("55P03", () -> Enrolment.add(operator, List.of("t_tenants", "t_narrow")));
+      assertFails("55P03", () -> Pruning.prune(operator, "notes", Label.PUBLIC));
+    }
+    try (Connection superuser = superuser()) {
+      Enrolment.enrol(superuser, site.database);
+    }
+    site.mesh.apply(opening("*", POLICY));
+    try (Connection reader = site.lock("TABLE t_narrow")) {
+      assertFails("55P03", this::unenrol);
+    }
+
+    unenrol();
+
+    assertThat(unguarded("TABLE t_narrow")).containsExactly("1|acme", "2|zenith");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE MATERIALIZED VIEW kept AS TABLE members; GRANT SELECT ON kept TO LOGIN | materialized view
+          ALTER ROLE LOGIN BYPASSRLS                                                    | BYPASSRLS
+          CREATE TABLE back AS TABLE members; GRANT SELECT ON back TO LOGIN             | back
+          ALTER TABLE t_part3 DISABLE ROW LEVEL SECURITY                                | t_part3
+          """)
+  void theDoctorFindsWhatALoginCanReadWithNoGuard(String change, String named) throws SQLException {
+    String login = "app_" + site.database;
+    asSuperuser("CREATE ROLE %1$s LOGIN; GRANT SELECT ON members TO %1$s".formatted(login));
+    enrol();
+    try (Connection operator = site.operator()) {
+      Roles.admitLogin(operator, login);
+    }
+    assertThat(site.problems()).isEmpty();
+
+    asSuperuser(change.replace("LOGIN", login));
+
+    assertThat(site.problems()).singleElement().asString().contains(named);
+  }
+
+  private void assertDumpFailsFor(String table) throws Exception {
+    Ended dump = shell(manual("Dump the database"));
+    assertThat(dump.code()).isNotZero();
+    assertThat(dump.output()).contains(table + " hides rows");
+  }
+
+  private void assertWhole() throws SQLException {
+    for (String table : FILLED) {
+      assertThat(asSuperuser("TABLE " + table)).as(table).hasSize(2);
+    }
+    assertThat(site.ask("matcher", "SELECT id FROM notes WHERE id = 2"))
+        .isEqualTo(new Site.Answer(List.of("2"), List.of("religion")));
+    assertBlocked(() -> site.ask("ads", "SELECT faith FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows())
+        .containsExactly("Ann");
+  }
+}
