@@ -15,7 +15,7 @@ The earlier objections to this rule, and what became of them:
 | Objection | Answer |
 | --- | --- |
 | A buffer that goes back to its pool would stop the commits | That very object came out of that queue as nobody's work. Only such a put is not awaited. |
-| So would a queue that is only used as a list | One that does not block, and was never asked for an item, is not awaited. |
+| So would a queue that is only used as a list | It does, and the log says so. See below. |
 | Taken is not sent, and a worker that gathers a batch comes back before it has sent | A turn ends only when the worker comes back after it has entered a zone or handed work on. |
 | A client's heartbeat would stop the commits | Only a timer that is set through Reactor, RxJava or Mutiny, with no other library on the stack, is awaited. The first try also waited for RxJava's evictor of idle threads, and the test hung. |
 
@@ -25,10 +25,25 @@ The earlier objections to this rule, and what became of them:
 The same went for what a second handler made of an item. Now every new item is work. The price is that a handler which fills a pool on demand must add the new object inside `Zones.detach`, as a worker already had to. If it does not, its input waits and the log says so.
 A softer rule would take the item for a buffer once another call had put it back. That spares such pools, but a queue of retries makes the same calls, and would still lose.
 
+**A queue that nobody has polled yet.** One that does not block was at first taken for a list until somebody asked it for an item. So a service whose timer empties an outbox once a minute lost that first minute in a crash.
+Every concurrent queue now counts from its first item. One that nothing ever leaves grows without end, so few programs that run for long have such a list.
+
 **What no rule can cover.** A value that is left in a field or a collection, or with another library, may be a cache entry that is never sent. `last.put(key, value)` is the whole handler both of a cache and of a service whose timer sends `last` once a day.
 Until that timer runs, the two have done the same. To commit loses the second's output in a crash. To wait or to refuse stops the first, and with it every handler that counts or caches.
 
-A queue is such a collection if it does not block and nobody has yet asked it for an item. It is a field if each call takes the last call's item out and puts a new one in, such as a sum: only the newest input then waits, or none would ever be committed.
+A queue is a field if each call takes the last call's item out and puts a new one in, such as a sum: only the newest input then waits, or none would ever be committed.
 What a worker keeps after its turn, or a handler writes into a borrowed object, is in a field too. A stock consumer loses all of these. The handler says that they are work by returning a stage, or keeps them in keyed state. [The proof](kafka-input-held.md) has the other pairs.
 
-**Tests.** `BareItemsTest`, `QueuedItemsTest`, `ErrandsTest`.
+**What the heap's barriers add.** They see each store of the handler's, and each later read. These rules were worked through on paper, and none was built:
+
+| Rule | Fails on |
+| --- | --- |
+| Wait until somebody else has read what the handler stored | A cache entry or counter that nobody reads holds its input for good. A metrics scrape that reads a buffer frees it too soon. |
+| Wait until the value has left its collection | A cache never lets go. A timer that sends a map and keeps it does not either. |
+| Learn which places a sender has read, and wait only for those | Nothing is known before the timer's first run, after every start. A request that sends what it found in a cache makes that a buffer, whose other keys then wait for good. |
+| Look for code that could read the place and send | Every cache that enriches an output has such code. |
+
+Any rule is a function of what the program has done or could do. Take one program whose timer sends the map only if a flag is set by then, which an operator may never do. Before that moment both futures have the same code and the same history.
+A rule that commits loses the output in one, and a rule that waits never ends in the other. So this part stays open.
+
+**Tests.** `BareItemsTest`, `QueuedItemsTest`, `ErrandsTest`. Kafka's `OpenBugsTest` shows the part that is open.

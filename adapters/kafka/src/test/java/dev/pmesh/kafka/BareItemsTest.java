@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -166,9 +167,22 @@ class BareItemsTest extends TasksScenario {
   }
 
   @Test
-  void aQueueThatIsAListAPoolOrDetachedHoldsUpNothing() {
-    Queue<String> list = new ConcurrentLinkedQueue<>();
-    assertThat(callThat(() -> list.add("a")).isConfirmed()).isTrue();
+  void anItemIsAwaitedBeforeItsQueueHasEverBeenPolled() {
+    for (Queue<String> outbox :
+        List.<Queue<String>>of(new ConcurrentLinkedQueue<>(), new ConcurrentLinkedDeque<>())) {
+      Attempt call = callThat(() -> outbox.add("a"));
+      assertThat(call.isConfirmed()).isFalse();
+      try (Scope timer = zone("worker")) {
+        slow.send(new ProducerRecord<>(out, outbox.remove()));
+      }
+      assertThat(call.isConfirmed()).isFalse();
+      slow.flush();
+      assertThat(call.isConfirmed()).isTrue();
+    }
+  }
+
+  @Test
+  void aQueueThatIsAPoolOrDetachedHoldsUpNothing() {
     var buffers = new LinkedBlockingQueue<byte[]>();
     Runnable borrows =
         () -> {
@@ -188,8 +202,6 @@ class BareItemsTest extends TasksScenario {
         };
     assertThat(callThat(borrowsAll).isConfirmed()).isTrue();
     assertThat(callThat(() -> Zones.detach(() -> queue.add("a"))).isConfirmed()).isTrue();
-    assertThat(list.poll()).isEqualTo("a");
-    assertThat(callThat(() -> list.add("b")).isConfirmed()).as("it has a taker").isFalse();
   }
 
   @Test

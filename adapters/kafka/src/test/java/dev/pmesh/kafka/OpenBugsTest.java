@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.expected.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -26,5 +28,19 @@ class OpenBugsTest extends KafkaScenario {
       }
     }
     ExpectedFailure.of("K49", () -> assertThat(read).isEmpty());
+  }
+
+  /** A timer may be about to send the map. Until it runs, nothing tells that from a cache. */
+  @Test
+  void anInputIsCommittedWhileItsValueWaitsInAMap() {
+    Map<String, String> last = new ConcurrentHashMap<>();
+    emit("a");
+    var running =
+        closing(consumer("worker", events).start(record -> last.put(record.key(), record.value())));
+    until(() -> last.containsKey("key"));
+    running.close();
+
+    long committed = broker.committed(group("worker", events), events);
+    ExpectedFailure.of("kafka-work-unseen", () -> assertThat(committed).isZero());
   }
 }

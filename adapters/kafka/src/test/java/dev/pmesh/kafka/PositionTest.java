@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -21,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group's position moves only as its records are handled, or as somebody asks. */
@@ -149,6 +152,48 @@ class PositionTest extends KafkaScenario {
     first.close();
     read(latest);
     expect(seen, "new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"latest, true", "latest, false", "by_duration:PT1H, true"})
+  void whatIsAddedAfterAGroupBeganIsReadFromItsFirstRecord(String setting, boolean running) {
+    String later = broker.name("later");
+    long longAgo = System.currentTimeMillis() - 7_200_000;
+    emit(new ProducerRecord<>(events, 0, longAgo, "key", "old"));
+    var builder =
+        consumer("worker", events)
+            .topics(events, later)
+            .settings(Map.of("auto.offset.reset", setting, "metadata.max.age.ms", 200));
+    Handler<ConsumerRecord<String, String>> handler =
+        record -> {
+          seen.add(record.value());
+          if (running) {
+            released.join();
+          }
+        };
+    GuardedConsumer first = closing(builder.start(handler));
+    awaitCommitted(1);
+    emit("new");
+    expect(seen, "new");
+    if (!running) {
+      first.close();
+    }
+
+    Calls.await(
+        broker.brokers.admin().createPartitions(Map.of(events, NewPartitions.increaseTo(2))).all());
+    broker.brokers.createTopics(Map.of(later, 1));
+    gateway = producer("gateway");
+    emit(new ProducerRecord<>(events, 1, longAgo, "key", "in a new partition"));
+    emit(new ProducerRecord<>(later, 0, longAgo, "key", "in a new topic"));
+    release();
+    if (!running) {
+      closing(builder.start(handler));
+    }
+
+    until(() -> broker.committed(group(), later) == 1);
+    assertThat(seen).contains("in a new topic");
+    until(() -> seen.contains("in a new partition"));
+    assertThat(seen).containsOnly("new", "in a new partition", "in a new topic");
   }
 
   @Test

@@ -79,6 +79,17 @@ class SettingsTest extends KafkaScenario {
   }
 
   @Test
+  void anAcknowledgementThatACrashCouldUndoIsRefused() {
+    for (Object acks : List.of("0", "1", " 1 ", 1)) {
+      assertThatThrownBy(() -> sendWith(Map.of("acks", acks)))
+          .hasMessageStartingWith("acks cannot be set");
+    }
+    sendWith(Map.of("acks", "-1"));
+    emit("weather");
+    expect(watch("ads", events), "weather []");
+  }
+
+  @Test
   void whatTheAdapterDoesAnywayMayBeSaid() {
     sendWith(
         KafkaSettings.producer(broker.credentials(Role.SERVICE, "gateway"), broker.bootstrap()));
@@ -88,7 +99,7 @@ class SettingsTest extends KafkaScenario {
 
   @Test
   void noDefaultOfTheAdaptersUndoesAChoice() {
-    sendWith(Map.of("acks", "1", "buffer.memory", 32_768, "retry.backoff.ms", 700));
+    sendWith(Map.of("retries", 0, "buffer.memory", 32_768, "retry.backoff.ms", 700));
     emit("weather");
     assertThat(
             ClientFields.read(

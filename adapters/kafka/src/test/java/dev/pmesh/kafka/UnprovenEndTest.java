@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.TopicAdmin;
+import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.local.kafka.LocalKafka;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.policy.Label;
@@ -83,8 +84,11 @@ class UnprovenEndTest {
       until(() -> Collections.disjoint(List.of(victim, -1), BrokerRoles.coordinators(brokers)));
       until(() -> copiesInSync(brokers).equals(List.of(2, 2)));
       Label religion = mesh.label(KafkaScenario.RELIGION);
+      // As an earlier release could, which took acks=1.
+      Guard earlier = new Guard(mesh.enforcer("worker").gate(), kafka.clients());
       try (var hasty =
-              kafka.producer(WRITE, WRITE, Map.of("acks", "1", "enable.idempotence", false));
+              new GuardedProducer<>(
+                  earlier, Map.of("acks", "1", "enable.idempotence", false), WRITE, WRITE);
           Scope request = mesh.enforcer("worker").enter("entry", religion)) {
         TOPICS.forEach(topic -> await(hasty.send(new ProducerRecord<>(topic, "ann", "faith"))));
       }

@@ -197,10 +197,9 @@ public final class SidecarHops {
             .getValue();
   }
 
-  /** Only the leader acknowledges, so that waits for the disks do not drown the difference. */
   private void kafka() throws Exception {
     Map<String, Object> settings =
-        new HashMap<>(Map.of("acks", "1", "enable.idempotence", false, "linger.ms", 0));
+        new HashMap<>(Map.of("enable.idempotence", false, "linger.ms", 0));
     compare(
         "Kafka send",
         send(

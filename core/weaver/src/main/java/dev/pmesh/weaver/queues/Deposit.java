@@ -9,7 +9,6 @@ import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.runtime.Call;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One call by which awaited work puts items in a queue, with the calls that this makes of it. */
@@ -63,10 +62,9 @@ final class Deposit {
     return deposit;
   }
 
-  /** A queue that nobody can wait on, and that nobody has asked for an item, is only a list. */
+  /** One that nobody has polled yet may be the outbox of a timer that has still to run. */
   private static boolean isForAWorker(Object queue) {
-    return (queue instanceof BlockingQueue || Shelf.find(queue) != null)
-        && Author.of(QueueUsers.of(queue, Call.GIVE)) == Author.APPLICATION;
+    return Author.of(QueueUsers.of(queue, Call.GIVE)) == Author.APPLICATION;
   }
 
   void end(boolean accepted) {

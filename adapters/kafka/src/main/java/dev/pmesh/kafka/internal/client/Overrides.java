@@ -25,7 +25,7 @@ public final class Overrides {
   private static final Set<String> PASSED =
       names(
           """
-      acks allow.auto.create.topics auto.commit.interval.ms batch.size bootstrap.resolve.timeout.ms
+      allow.auto.create.topics auto.commit.interval.ms batch.size bootstrap.resolve.timeout.ms
       buffer.memory buffer.memory.allocation.strategy check.crcs client.dns.lookup client.id
       client.rack compression.gzip.level compression.lz4.level compression.type
       compression.zstd.level connections.max.idle.ms default.api.timeout.ms delivery.timeout.ms
@@ -63,7 +63,6 @@ public final class Overrides {
   /** The adapter's defaults that would undo or contradict a choice. Kafka's own then apply. */
   private static final Map<String, String> YIELDS_TO =
       Map.of(
-          "acks", "enable.idempotence",
           "retries", "enable.idempotence",
           "buffer.memory", "batch.size",
           "heartbeat.interval.ms", "session.timeout.ms",
@@ -108,6 +107,10 @@ public final class Overrides {
         clients,
         given,
         ProducerConfig.configNames(),
+        new Limit(
+            "acks",
+            value -> value.toString().trim().matches("all|-1"),
+            "a broker's crash would lose acknowledged records. Remove the setting"),
         new Limit(
             "transaction.two.phase.commit.enable",
             "false",

@@ -96,7 +96,7 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
     this.backlog =
         new Backlog(kafka.gate(), labels, lanes, listeners.blocked(), listeners.stopped());
     this.delivery = new Delivery<>(backlog, lanes, wanted);
-    this.positions = new Positions(lanes, backlog, start);
+    this.positions = new Positions(lanes, backlog, start, new NewGroup(wanted));
     this.announcer = new Announcer(lanes, listeners.partitions());
     this.membership =
         new Membership(kafka.clients(), Membership.Place.of(lanes.consumer()), lanes.terms);
@@ -276,6 +276,7 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
     }
     // Kafka waits whole milliseconds, and rounding down would spin through the last one.
     Duration wait = Duration.ofMillis((waitNanos + 999_999) / 1_000_000);
+    positions.beforePoll();
     ConsumerRecords<byte[], byte[]> records = fetch(wait);
     membership.renew(Membership.Place.of(lanes.consumer()));
     labels.forget();

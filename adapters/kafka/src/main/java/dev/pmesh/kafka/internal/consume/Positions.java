@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,17 +35,35 @@ final class Positions {
   private final Lanes lanes;
   private final Backlog backlog;
   private final Start start;
+  private final NewGroup group;
   private final List<Lane> beginning = new ArrayList<>();
 
-  Positions(Lanes lanes, Backlog backlog, Start start) {
+  Positions(Lanes lanes, Backlog backlog, Start start, NewGroup group) {
+    this.group = group;
     this.lanes = lanes;
     this.backlog = backlog;
     this.start = start;
   }
 
+  void beforePoll() {
+    if (start.passesRecordsOver()) {
+      group.look(lanes.consumer());
+    }
+  }
+
   void begin(NoOffsetForPartitionException missing) {
+    Set<TopicPartition> partitions = new HashSet<>(missing.partitions());
     Consumer<?, ?> consumer = lanes.consumer();
-    Set<TopicPartition> partitions = missing.partitions();
+    for (TopicPartition partition : missing.partitions()) {
+      if (start.passesRecordsOver() && !group.isYoungerThan(partition)) {
+        LOG.info("{} is new to its group, which reads it from its first record", partition);
+        consumer.seekToBeginning(List.of(partition));
+        partitions.remove(partition);
+      }
+    }
+    if (partitions.isEmpty()) {
+      return; // To Kafka's client, none stands for all.
+    }
     switch (start.type()) {
       case EARLIEST -> consumer.seekToBeginning(partitions);
       case LATEST -> consumer.seekToEnd(partitions);
@@ -77,6 +96,7 @@ final class Positions {
       for (Lane lane : beginning) {
         long next = lanes.consumer().position(lane.partition, POSITION_WAIT);
         lane.doneUpTo(backlog.oldest(lane.partition, new OffsetAndMetadata(next)));
+        group.began(lane.partition);
       }
     } catch (TimeoutException | InvalidOffsetException leftToTheNextPoll) {
       // So that one with no leader does not keep the others waiting.

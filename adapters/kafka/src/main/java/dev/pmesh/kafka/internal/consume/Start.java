@@ -7,7 +7,7 @@ import java.time.format.DateTimeParseException;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 
-/** Where a consumer begins if its group has no offset. */
+/** Where a new group begins. */
 record Start(Start.Type type, Duration ago) {
   private static final String SETTING = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
   private static final String AGO = "by_duration:";
@@ -30,6 +30,10 @@ record Start(Start.Type type, Duration ago) {
       case "none" -> new Start(Type.NONE, Duration.ZERO);
       default -> new Start(Type.BY_DURATION, durationIn(chosen));
     };
+  }
+
+  boolean passesRecordsOver() {
+    return type == Type.LATEST || type == Type.BY_DURATION;
   }
 
   private static Duration durationIn(String chosen) {
