@@ -61,6 +61,8 @@ record TestClass(Path root, String module, String name) {
             "-Dlogback.configurationFile="
                 + (Files.exists(logging) ? logging : root.resolve(".mvn/logback-test.xml")),
             "-Dpmesh.root=" + root,
+            // A failed test's folder has its nodes' logs.
+            "-Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS",
             "-cp",
             "%1$s/target/test-classes:%1$s/target/classes:%2$s"
                 .formatted(folder, Files.readString(folder.resolve(CLASS_PATH))),
