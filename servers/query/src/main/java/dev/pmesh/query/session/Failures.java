@@ -3,6 +3,7 @@ package dev.pmesh.query.session;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.query.wire.Fates;
 import dev.pmesh.query.wire.Labels;
@@ -36,7 +37,10 @@ final class Failures {
       verdict(replies, "53000", refused, Labels.REFUSED, refused.reason().name());
     } else {
       try {
-        client.deliver(zone, out -> describe(asSqlError(failure, zone), out));
+        SQLException error = asSqlError(failure, zone);
+        try (Scope scope = zone.bind()) {
+          client.deliver(zone, out -> describe(error, out));
+        }
       } catch (FlowException denied) {
         if (failure instanceof SQLException error && Fates.mayHaveCommitted(error)) {
           String state = error.getSQLState();
@@ -55,7 +59,9 @@ final class Failures {
       return error;
     }
     if (failure instanceof UntraceableException refused) {
-      return new SQLException(refused.getMessage(), refused.sqlState());
+      try (Scope scope = zone.bind()) {
+        return new SQLException(refused.getMessage(), refused.sqlState());
+      }
     }
     // Its message might quote a value, and the log is not a destination of the policy.
     log.error(

@@ -50,6 +50,7 @@ final class Portal {
 
   private boolean copying;
   private boolean done;
+  private boolean failed;
   private boolean holdsTag;
   private @Nullable String heldTag;
 
@@ -81,44 +82,59 @@ final class Portal {
 
   /** Runs the statement if it has not been, and gives its columns, or null if it has none. */
   @Nullable Columns open() throws SQLException {
-    if (statement == null) {
-      if (command.kind() == Command.Kind.WRITE && !CHANGES_ROWS.contains(command.verb())) {
-        with.requireSupported(command);
-      }
-      with.client.receive(command, zone);
-      Copy copy = command.copy();
-      if (command.onlyProbes()) {
-        statement = with.prepare(command, arguments);
-        columns = promise();
-        return columns;
-      }
-      if (copy != null && command.kind() == Command.Kind.WRITE) {
-        load(copy);
-        return null;
-      }
-      boolean creates = command.verb().equals("CREATE");
-      Connection connection =
-          creates ? with.transaction.standalone() : with.transaction.connection(command);
-      statement =
-          connection.prepareStatement(
-              copy == null ? command.sql() : copy.sql(command.sql(), connection));
-      statement.setFetchSize(FIRST_FETCH_ROWS);
-      Argument.bind(arguments, statement);
-      with.activity.begin(statement, zone, with.settings.timeoutMillis());
-      try {
-        rows = statement.execute() ? statement.getResultSet() : null;
-      } finally {
-        with.activity.end();
-      }
-      if (rows != null) {
-        columns = Columns.of(rows.getMetaData(), formats);
-        expected.require(columns);
-        warning = with.settings.wantsWarnings() ? rows.getWarnings() : null;
-      } else {
-        counted = statement.getLargeUpdateCount();
-      }
+    if (statement == null || failed) {
+      advance(this::start);
     }
     return columns;
+  }
+
+  /** A step that fails may have used up rows, so none follows it, even after a savepoint. */
+  private void advance(Conversation.Step step) throws SQLException {
+    with.transaction.requireHealthy();
+    if (failed) {
+      throw new SQLException("the portal cannot be run, as it has failed", "55000");
+    }
+    failed = true;
+    step.run();
+    failed = false;
+  }
+
+  private void start() throws SQLException {
+    if (command.kind() == Command.Kind.WRITE && !CHANGES_ROWS.contains(command.verb())) {
+      with.requireSupported(command);
+    }
+    with.client.receive(command, zone);
+    Copy copy = command.copy();
+    if (command.onlyProbes()) {
+      statement = with.prepare(command, arguments);
+      columns = promise();
+      return;
+    }
+    if (copy != null && command.kind() == Command.Kind.WRITE) {
+      load(copy);
+      return;
+    }
+    boolean creates = command.verb().equals("CREATE");
+    Connection connection =
+        creates ? with.transaction.standalone() : with.transaction.connection(command);
+    statement =
+        connection.prepareStatement(
+            copy == null ? command.sql() : copy.sql(command.sql(), connection));
+    statement.setFetchSize(FIRST_FETCH_ROWS);
+    Argument.bind(arguments, statement);
+    with.activity.begin(statement, zone, with.settings.timeoutMillis());
+    try {
+      rows = statement.execute() ? statement.getResultSet() : null;
+    } finally {
+      with.activity.end();
+    }
+    if (rows != null) {
+      columns = Columns.of(rows.getMetaData(), formats);
+      expected.require(columns);
+      warning = with.settings.wantsWarnings() ? rows.getWarnings() : null;
+    } else {
+      counted = statement.getLargeUpdateCount();
+    }
   }
 
   private void load(Copy copy) throws SQLException {
@@ -183,7 +199,7 @@ final class Portal {
       throws SQLException {
     with.activity.begin(requireNonNull(statement), zone, with.settings.timeoutMillis());
     try {
-      stream(requireNonNull(rows), shape, limit, tags);
+      advance(() -> stream(requireNonNull(rows), shape, limit, tags));
     } finally {
       with.activity.end();
     }

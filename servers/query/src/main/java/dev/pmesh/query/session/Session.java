@@ -90,7 +90,9 @@ final class Session {
 
   private void ready() {
     skipping = false;
-    with.attempt(with.transaction::endImplicit);
+    if (!with.attempt(with.transaction::endImplicit)) {
+      with.attempt(() -> with.transaction.end(false));
+    }
     with.settings.report(with.replies);
     with.replies.ready(with.transaction.status());
     link.flush();

@@ -203,12 +203,9 @@ final class Transaction {
     return statement.name(statement.size() - 1);
   }
 
-  /** Notes an error. One from a commit finds the transaction over already. */
+  /** Notes an error, whatever it was. Nothing is committed until the transaction has ended. */
   void fail() {
-    failed = explicit || connection != null;
-    if (!failed) {
-      settings.endTransaction(false);
-    }
+    failed = true;
   }
 
   /** Ends the transaction unless the client began it. */
