@@ -174,7 +174,7 @@ public final class DatabaseCheck {
     open.ifPresent(problems::add);
     Triggers.problem(operator).ifPresent(problems::add);
     problems.addAll(new OpenTables(operator, policy).problems());
-    UntracedColumns.find(operator).values().forEach(column -> problems.add(Table.untraced(column)));
+    UntracedColumns.find(operator).forEach(column -> problems.add(Table.untraced(column.name())));
     problems.addAll(new SourceNames(operator).problems(registry, policy));
     return problems;
   }

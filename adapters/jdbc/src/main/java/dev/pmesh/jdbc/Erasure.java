@@ -1,27 +1,34 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.internal.guard.Tombstones;
 import dev.pmesh.jdbc.internal.guard.Whose;
 import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.Effects;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.RestoreToken;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Slot;
 import dev.pmesh.jdbc.internal.store.Sweeps;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Consent;
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.internal.review.Stock;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.Inventory;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Change;
 import dev.pmesh.sql.KeyType;
-import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import java.sql.Connection;
@@ -29,17 +36,21 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and removes members' rows in the tables that a policy lists under {@code subjects}. It
@@ -47,10 +58,11 @@ import java.util.regex.Pattern;
  * declassification, and its record is durable before the commit.
  */
 public final class Erasure {
-  private static final String TABLES =
-      """
-      SELECT nspname, relname FROM pmesh.tables JOIN pg_class c ON c.oid = rel
-      JOIN pg_namespace n ON n.oid = relnamespace ORDER BY id""";
+  /** A trigger may copy what is deleted to another table, whose own triggers may do so again. */
+  private static final int ROUNDS = 10;
+
+  private static final String UNVEIL =
+      "SELECT string_agg(pmesh.unveil(rel), ';') FROM unnest(?::int8[]::oid[]) rel";
 
   private static final String LIST = "SELECT pmesh.list_erased(?, ?, ?, ?::text[])";
 
@@ -71,38 +83,83 @@ public final class Erasure {
 
   private final Connection operator;
   private final Policy policy;
+  private final @Nullable Registry registry;
   private final Schema schema;
-  private final Map<Table, Whose> tables = new LinkedHashMap<>();
+  private final Map<Table, Whose> tables;
+  private final List<String> unsearched;
+
+  /** Some rows may be left. All the others are erased, and that is committed. */
+  public static final class IncompleteException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    private final ImmutableMap<String, Long> erased;
+
+    private IncompleteException(Collection<String> problems, Map<String, Long> erased) {
+      super(String.join("; ", problems), "55000");
+      this.erased = ImmutableMap.copyOf(erased);
+    }
+
+    /** The number of rows that did go, by table. */
+    public Map<String, Long> erased() {
+      return erased;
+    }
+  }
+
+  /** The rows that went, and why each table that still has some does. */
+  private record Outcome(Map<String, Long> erased, Map<Table, String> left) {}
 
   /**
    * Finds those tables.
    *
    * @param operator an operator's connection to the primary, in auto-commit mode
    * @param policy the one in force, which for {@link #repeat} must have the members' choices
-   * @throws SQLException if a table has no such column, or one that cannot hold ids
    */
   public Erasure(Connection operator, Policy policy) throws SQLException {
+    this(operator, policy, null);
+  }
+
+  /**
+   * The same, and tells the control plane of each erasure, so that no snapshot undoes it unseen.
+   */
+  public Erasure(Connection operator, Policy policy, @Nullable Registry registry)
+      throws SQLException {
+    this.registry = registry;
     this.operator = operator;
     this.policy = policy;
     Access access = Access.on(operator);
     this.schema = new Schema(Installation.read(access));
-    Qualifier database = Qualifier.database(schema.database());
-    for (List<String> name :
-        access.list(TABLES, row -> List.of(row.getString(1), row.getString(2)))) {
-      String column =
-          Whose.named(policy, database.name(Relation.displayName(name.get(0), name.get(1))));
-      if (!column.equals(Consent.NONE)) {
-        Table table = schema.find(access, name.get(0), name.get(1)).orElseThrow();
-        Whose whose = Whose.of(policy, table);
-        if (whose == null) {
-          throw new SQLException(
-              "%s has no integer, uuid or text column %s, which the policy's subjects name"
-                  .formatted(table.name(), column),
-              "42703");
-        }
-        tables.put(table, whose);
+    ListedTables listed = ListedTables.find(access, schema, policy);
+    this.tables = listed.tables();
+    this.unsearched = listed.problems();
+  }
+
+  /** The databases in which enrolment has met a table that a policy lists so. */
+  public static Set<Qualifier> databases(Registry registry, Policy policy) {
+    var known =
+        new Inventory(
+            registry.labels(Inventory.PREFIX).keySet(), page -> registry.get(page).orElseThrow());
+    Set<Qualifier> databases = new LinkedHashSet<>();
+    for (Stock stock : known.stocks()) {
+      if (stock.where().kind() == Kind.TABLE
+          && stock.stores().keySet().stream()
+              .anyMatch(
+                  name -> !Whose.named(policy, stock.where().name(name)).equals(Consent.NONE))) {
+        databases.add(stock.where());
       }
     }
+    return databases;
+  }
+
+  public Qualifier database() {
+    return Qualifier.database(schema.database());
+  }
+
+  /**
+   * One sentence for each listed table that cannot be searched, as it is not enrolled or lacks the
+   * column.
+   */
+  public List<String> unsearched() {
+    return List.copyOf(unsearched);
   }
 
   /** The number of a member's rows in each table that has any. */
@@ -126,13 +183,41 @@ public final class Erasure {
    *
    * @param who takes the decision, for the audit
    * @param audit makes a record durable, or throws
-   * @return as {@link #count} did before
+   * @return the number of rows that went, by table
+   * @throws IncompleteException if any may be left
    */
   @CanIgnoreReturnValue
   public Map<String, Long> erase(String member, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     list(new long[] {Members.refusalKey(member)}, new String[0]);
-    return erase(asOperator(() -> spellings(member, true)), who, audit);
+    Outcome outcome = erase(asOperator(() -> spellings(member, true)), who, audit);
+    try {
+      return finish(outcome, true);
+    } catch (IncompleteException e) {
+      // Guards would refuse the sound tables too, for as long as this one fails.
+      if (policy.choices().hasErasures() && isBehind()) {
+        var unused = sweep(who, audit);
+      }
+      throw e;
+    }
+  }
+
+  private Map<String, Long> finish(Outcome outcome, boolean mayBeNew) throws SQLException {
+    if (registry != null && (mayBeNew || !outcome.erased.isEmpty())) {
+      new RestoreToken(new Control(registry, () -> policy), schema.database())
+          .cover(Access.on(operator));
+    }
+    List<String> problems = new ArrayList<>(unsearched);
+    outcome.left.forEach((table, why) -> problems.add(table.name() + " still has some: " + why));
+    for (String table : ErasedKeys.remove(operator)) {
+      problems.add(
+          table
+              + " keeps the erased rows' tombstones while a transaction uses it: run the command again");
+    }
+    if (!problems.isEmpty()) {
+      throw new IncompleteException(problems, outcome.erased);
+    }
+    return outcome.erased;
   }
 
   /** Whether a table may lack earlier erasures, so that {@link #repeat} is due. */
@@ -149,8 +234,15 @@ public final class Erasure {
     if (!policy.choices().hasErasures()) {
       return Map.of();
     }
+    return finish(sweep(who, audit), false);
+  }
+
+  private Outcome sweep(String who, Consumer<AuditEvent> audit) throws SQLException {
     list(policy.choices().erased().toArray(), columns());
-    return Sweeps.run(Access.on(operator), tables.keySet(), () -> erase(erasedIds(), who, audit));
+    return Sweeps.run(
+        Access.on(operator),
+        () -> erase(erasedIds(), who, audit),
+        outcome -> Sets.difference(tables.keySet(), outcome.left.keySet()));
   }
 
   /** Tells the database whose rows must not come back past the guard. */
@@ -187,7 +279,7 @@ public final class Erasure {
               + (isFiledByMember(table) && table.slot() == Slot.INTEGER
                   ? " UNION ALL SELECT slot::text FROM pmesh.tombstones WHERE tbl = " + table.id()
                   : "");
-      ids.addAll(asOperator(() -> erasedAmong(query)));
+      ids.addAll(asOperator(Set.of(table), () -> erasedAmong(query)));
     }
     return ids;
   }
@@ -205,46 +297,92 @@ public final class Erasure {
     return ids;
   }
 
-  private Map<String, Long> erase(Set<String> ids, String who, Consumer<AuditEvent> audit)
+  private Outcome erase(Set<String> ids, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     return asOperator(
         () -> {
+          Queries.run(
+              operator, "SELECT set_config('pmesh.erasing', ?::int[]::text, true)", tableIds());
+          Outcome outcome = new Outcome(new TreeMap<>(), new LinkedHashMap<>());
           Map<Table, Long> counts = count(ids);
-          List<String> deletes = new ArrayList<>();
-          List<Object> values = new ArrayList<>();
-          Map<String, Long> erased = new TreeMap<>();
-          for (Table table : tables.keySet()) {
-            List<String> labels = forget(table, ids);
-            if (!labels.isEmpty()) {
-              Label label = StoredLabel.parse(String.join(",", labels)).label().withoutSubjects();
-              audit.accept(
-                  new AuditEvent(
-                      AuditEvent.Kind.DECLASSIFY,
-                      label,
-                      table.name(),
-                      "erasure",
-                      "erased a member's rows and tombstones",
-                      policy.version(),
-                      who,
-                      List.of(),
-                      counts.getOrDefault(table, 1L)));
+          for (int round = 0; round < ROUNDS; round++) {
+            for (Table table : round == 0 ? tables.keySet() : counts.keySet()) {
+              List<String> labels = forget(table, ids);
+              if (!labels.isEmpty()) {
+                audit.accept(record(table, labels, who, counts.getOrDefault(table, 1L)));
+              }
+            }
+            for (Table table : counts.keySet()) {
+              refusal(table).ifPresent(why -> outcome.left.put(table, why));
+            }
+            Map<String, Long> gone =
+                delete(Sets.difference(counts.keySet(), outcome.left.keySet()), ids);
+            gone.forEach((table, rows) -> outcome.erased.merge(table, rows, Long::sum));
+            Map<Table, Long> before = counts;
+            counts = count(ids);
+            for (Table table : Sets.difference(before.keySet(), counts.keySet())) {
+              // A trigger has deleted the others.
+              outcome.erased.merge(
+                  table.name(),
+                  before.getOrDefault(table, 0L) - gone.getOrDefault(table.name(), 0L),
+                  Long::sum);
+            }
+            if (counts.isEmpty() || (gone.isEmpty() && counts.equals(before))) {
+              break;
             }
           }
-          counts.forEach(
-              (table, rows) -> {
-                deletes.add("d" + deletes.size() + " AS (DELETE" + rowsOf(table) + ")");
-                values.add(fitting(table, ids));
-                erased.put(table.name(), rows);
-              });
-          if (!deletes.isEmpty()) {
-            declare(counts.keySet());
-            // As one statement, foreign keys between these rows need no order.
-            Queries.run(
-                operator, "WITH " + String.join(", ", deletes) + " SELECT 1", values.toArray());
-            Declarations.end(operator, Declarations.id(operator));
-          }
-          return erased;
+          // A row that stays is read with its key's tombstone.
+          Queries.run(
+              operator,
+              "DELETE FROM pmesh.erasing WHERE tbl = ANY (?)",
+              counts.keySet().stream().mapToInt(Table::id).toArray());
+          outcome.left.keySet().retainAll(counts.keySet());
+          counts
+              .keySet()
+              .forEach(
+                  table ->
+                      outcome.left.putIfAbsent(
+                          table, "a trigger keeps them, or they are being written"));
+          return outcome;
         });
+  }
+
+  private AuditEvent record(Table table, List<String> labels, String who, long rows)
+      throws SQLException {
+    return new AuditEvent(
+        AuditEvent.Kind.DECLASSIFY,
+        StoredLabel.parse(String.join(",", labels)).label().withoutSubjects(),
+        table.name(),
+        "erasure",
+        "erased a member's rows and tombstones",
+        policy.version(),
+        who,
+        List.of(),
+        rows);
+  }
+
+  /** Gives the number of rows that went, for each table that lost any. */
+  private Map<String, Long> delete(Set<Table> from, Set<String> ids) throws SQLException {
+    if (from.isEmpty()) {
+      return Map.of();
+    }
+    List<Table> emptied = List.copyOf(from);
+    StringJoiner deletes = new StringJoiner(", ", "WITH ", " ");
+    StringJoiner counts = new StringJoiner(" UNION ALL ");
+    for (int i = 0; i < emptied.size(); i++) {
+      deletes.add("d" + i + " AS (DELETE" + rowsOf(emptied.get(i)) + " RETURNING 1)");
+      counts.add("SELECT " + i + ", count(*) FROM d" + i + " HAVING count(*) > 0");
+    }
+    declare(from);
+    // As one statement, foreign keys between these rows need no order.
+    List<Map.Entry<String, Long>> gone =
+        Queries.list(
+            operator,
+            deletes + counts.toString(),
+            row -> Map.entry(emptied.get(row.getInt(1)).name(), row.getLong(2)),
+            emptied.stream().map(table -> fitting(table, ids)).toArray());
+    Declarations.end(operator, Declarations.id(operator));
+    return ImmutableMap.copyOf(gone);
   }
 
   private Map<Table, Long> count(Set<String> ids) throws SQLException {
@@ -258,7 +396,7 @@ public final class Erasure {
     return counts;
   }
 
-  /** Removes their tombstones. Gives the labels of those and of their rows. */
+  /** Lists their tombstones for {@link ErasedKeys}. Gives the labels of those and of their rows. */
   private List<String> forget(Table table, Set<String> ids) throws SQLException {
     String theirs =
         isFiledByMember(table)
@@ -272,25 +410,47 @@ public final class Erasure {
                     + ")";
     return Queries.run(
         operator,
-        "WITH gone AS (DELETE FROM pmesh.tombstones g WHERE tbl = %d AND %s RETURNING label) SELECT label FROM gone UNION SELECT %s%s"
+        """
+        WITH theirs AS (SELECT * FROM pmesh.tombstones g WHERE tbl = %d AND %s),
+          listed AS (INSERT INTO pmesh.erasing SELECT tbl, slot, key FROM theirs ON CONFLICT DO NOTHING)
+        SELECT label FROM theirs UNION SELECT %s%s"""
             .formatted(table.id(), theirs, StoredLabel.COLUMN, rowsOf(table)),
         fitting(table, ids),
         fitting(table, ids));
   }
 
+  /** Why a delete's effects cannot be labelled. */
+  private Optional<String> refusal(Table table) throws SQLException {
+    try {
+      var unused = effects(Set.of(table));
+      return Optional.empty();
+    } catch (UntraceableException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Effects effects(Set<Table> emptied) throws SQLException {
+    Analyzer noViews = new Analyzer((in, name) -> Optional.empty());
+    Access access = Access.on(operator);
+    // An earlier delete's triggers may have changed the stamp.
+    Effects effects =
+        new Effects(new Schema(Installation.read(access)), access, noViews, table -> {})
+            .pastRowSecurity();
+    for (Table table : emptied) {
+      if (table.relation().unwritable() != null) {
+        throw UntraceableException.unsupported(
+            "writing it (" + table.relation().unwritable() + ")");
+      }
+      effects.follow(new Change(table.relation(), Analysis.Kind.DELETE, List.of()), true);
+    }
+    return effects;
+  }
+
   /** A trigger may copy what it deletes, so a table that one writes gets all that it could read. */
   private void declare(Set<Table> emptied) throws SQLException {
-    Analyzer noViews = new Analyzer((in, name) -> Optional.empty());
-    Effects effects = new Effects(schema, Access.on(operator), noViews, table -> {});
+    Effects effects = effects(emptied);
     Map<String, Label> labels = new TreeMap<>();
-    try {
-      for (Table table : emptied) {
-        effects.follow(new Change(table.relation(), Analysis.Kind.DELETE, List.of()), true);
-        labels.put(table.name(), Label.PUBLIC);
-      }
-    } catch (UntraceableException e) {
-      throw new SQLException(e.getMessage(), e.sqlState(), e);
-    }
+    emptied.forEach(table -> labels.put(table.name(), Label.PUBLIC));
     Label read = Label.PUBLIC;
     for (Effects.Source source : effects.all()) {
       Table table = source.table();
@@ -359,11 +519,19 @@ public final class Erasure {
   }
 
   private <T> T asOperator(Queries.Work<T> work) throws SQLException {
-    return Queries.inTransaction(
+    return asOperator(tables.keySet(), work);
+  }
+
+  /** In a transaction that sees every row of some tables, whatever row security they have. */
+  private <T> T asOperator(Set<Table> seen, Queries.Work<T> work) throws SQLException {
+    long[] oids = seen.stream().mapToLong(Table::oid).toArray();
+    return Locks.briefly(
         operator,
         () -> {
-          Queries.run(operator, "SET LOCAL pmesh.operator = on");
-          return work.run();
+          String veils = Queries.run(operator, UNVEIL, (Object) oids).get(0);
+          T result = work.run();
+          Queries.run(operator, "SET CONSTRAINTS ALL IMMEDIATE; SELECT pmesh.quietly(?)", veils);
+          return result;
         });
   }
 }

@@ -1,7 +1,7 @@
 package dev.pmesh.jdbc;
 
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.spi.Registry;
@@ -14,6 +14,7 @@ import dev.pmesh.jdbc.internal.store.RestoreToken;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
@@ -42,8 +43,11 @@ public final class Loader {
   private final Consumer<AuditEvent> audit;
   private @Nullable String id;
 
-  /** The tables that were declared as a whole, each with the columns that were untraced before. */
-  private final Map<String, List<String>> covered = new HashMap<>();
+  /**
+   * The ids of the tables that were declared as a whole, each with the numbers of the columns that
+   * were untraced before. A renaming changes neither.
+   */
+  private final Map<Integer, List<Integer>> covered = new HashMap<>();
 
   private record Enrolled(String name, String key, String sqlName, int id, Label floor) {}
 
@@ -93,9 +97,10 @@ public final class Loader {
   public void declare(Map<String, Label> labels) throws SQLException {
     requireAllowed(labels);
     List<Enrolled> tables = announce(labels, "tables written past the guard gain");
-    ListMultimap<String, String> untraced = UntracedColumns.find(operator);
+    var untraced = Multimaps.index(UntracedColumns.find(operator), UntracedColumns.Column::table);
     for (Enrolled table : tables) {
-      covered.putIfAbsent(table.name, untraced.get(table.name));
+      covered.putIfAbsent(
+          table.id, untraced.get(table.id).stream().map(UntracedColumns.Column::number).toList());
       Label label = labels.getOrDefault(table.name, Label.PUBLIC);
       if (!table.floor.covers(label)) {
         // The lock keeps out any statement that was planned under the old floor.
@@ -131,11 +136,17 @@ public final class Loader {
     if (id == null) {
       return;
     }
-    Declarations.end(operator, id);
-    for (Map.Entry<String, String> column : UntracedColumns.find(operator).entries()) {
-      List<String> before = covered.get(column.getKey());
-      if (before != null && !before.contains(column.getValue())) {
-        UntracedColumns.open(operator, column.getValue());
+    // First, as the declaration also covers writes while a table's triggers were off.
+    List<UntracedColumns.Column> untraced;
+    try {
+      untraced = UntracedColumns.find(operator);
+    } finally {
+      Declarations.end(operator, id);
+    }
+    for (UntracedColumns.Column column : untraced) {
+      List<Integer> before = covered.get(column.table());
+      if (before != null && !before.contains(column.number())) {
+        UntracedColumns.open(operator, column.name());
       }
     }
     covered.clear();
@@ -162,8 +173,9 @@ public final class Loader {
   }
 
   private void requireAllowed(Map<String, Label> labels) throws SQLException {
+    Qualifier database = Qualifier.database(Installation.read(Access.on(operator)).name());
     for (Map.Entry<String, Label> table : labels.entrySet()) {
-      Destination place = control.policy().get().destination(table.getKey());
+      Destination place = control.policy().get().destination(database.name(table.getKey()));
       Label label = table.getValue();
       if (!Label.PUBLIC.covers(label) && place.check(label) != Verdict.ALLOW) {
         throw new SQLException(place.why(label).text(), "42501");
@@ -177,6 +189,8 @@ public final class Loader {
     Access access = Access.on(operator);
     String database = Installation.read(access).name();
     new RestoreToken(control, database).verify(access);
+    // What was done before must not pass for declared.
+    Scripts.catchUp(operator);
     String stamp = Installation.read(access).stamp();
     Map<String, Enrolled> tables = Maps.uniqueIndex(enrolled(), Enrolled::name);
     Map<String, Label> byKey = new HashMap<>();

@@ -9,7 +9,6 @@ import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Qualifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -104,9 +103,8 @@ final class OpenTables {
   /** All that a read of it could carry. */
   Label label(Entry entry) throws SQLException {
     Table table = load(entry);
-    Qualifier database = Qualifier.database(schema.database());
     return table.sourceNames(table.relation().columnNames()).stream()
-        .flatMap(name -> policy.source(database, name).stream())
+        .flatMap(name -> table.sourcesOf(policy, name))
         .reduce(entry.held.label(), Label::join)
         .join(
             table.source(policy).orElse(entry.held.predates() ? policy.anything() : Label.PUBLIC));

@@ -26,6 +26,7 @@ final class Scripts {
           "own.sql",
           "returns.sql",
           "positions.sql",
+          "departures.sql",
           "bypass.sql",
           "fills.sql",
           "shapes.sql",
@@ -58,7 +59,8 @@ final class Scripts {
   private static final String EARLIER = "SELECT 1 WHERE to_regclass('pmesh.installation') IS NULL";
 
   private static final String CHANGED =
-      "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel) OR EXISTS (SELECT FROM pmesh.misfits(rel))";
+      "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel) OR pmesh.was_switched_off(rel)"
+          + " OR EXISTS (SELECT FROM pmesh.misfits(rel))";
 
   private static final String OPEN_TABLES = "SELECT pmesh.ajar()::oid";
 

@@ -1,18 +1,16 @@
 package dev.pmesh.jdbc;
 
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ListMultimap;
 import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
+import java.util.List;
 
 /** The columns that a migration filled while nothing could trace it, as {@code table.column}. */
 final class UntracedColumns {
   private static final String FIND =
       """
-      SELECT pmesh.name_of(rel), pmesh.name_of(rel) || '.' || c.key FROM pmesh.tables, jsonb_each(columns) c
-      WHERE value @> 'true' ORDER BY 2""";
+      SELECT id, attnum, pmesh.name_of(rel) || '.' || c.key FROM pmesh.tables, jsonb_each(columns) c, pg_attribute
+      WHERE value @> 'true' AND (attrelid, attname) = (rel, c.key::name) ORDER BY 3""";
 
   private static final String OPEN =
       """
@@ -24,11 +22,12 @@ final class UntracedColumns {
 
   private UntracedColumns() {}
 
-  /** By table. */
-  static ListMultimap<String, String> find(Connection operator) throws SQLException {
+  record Column(int table, int number, String name) {}
+
+  static List<Column> find(Connection operator) throws SQLException {
     Scripts.catchUp(operator);
-    return ImmutableListMultimap.copyOf(
-        Queries.list(operator, FIND, row -> Map.entry(row.getString(1), row.getString(2))));
+    return Queries.list(
+        operator, FIND, row -> new Column(row.getInt(1), row.getInt(2), row.getString(3)));
   }
 
   /** The caller sees to the audit. */

@@ -71,7 +71,7 @@ public final class Vouching {
       Connection operator, String column, Policy policy, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     String database = Installation.read(Access.on(operator)).name();
-    if (!UntracedColumns.find(operator).containsValue(column)) {
+    if (UntracedColumns.find(operator).stream().noneMatch(due -> due.name().equals(column))) {
       throw new SQLException("no column " + column + " waits to be vouched for", "42703");
     }
     audit.accept(

@@ -19,9 +19,13 @@ DECLARE
   was record;
   buried text;
 BEGIN
-  SELECT id, names, columns, floor INTO STRICT was FROM pmesh.tables WHERE rel = target;
+  SELECT id, names, columns, floor, high_water, open INTO STRICT was FROM pmesh.tables WHERE rel = target;
   -- Reads join a row's tombstone, but a change of key leaves that behind.
   SELECT string_agg(DISTINCT label, ',') INTO buried FROM pmesh.tombstones WHERE tbl = was.id;
+  -- Nothing records what an open table with no key has lost.
+  IF was.open AND pmesh.key_of(target) IS NULL AND NOT pmesh.covers(was.floor || ',-,EAA', was.high_water) THEN
+    buried := concat_ws(',', buried, was.high_water);
+  END IF;
   IF buried IS NULL AND NOT EXISTS (SELECT FROM pmesh.absent WHERE name = ANY (was.names))
     AND NOT EXISTS (SELECT FROM pmesh.tables WHERE names && was.names AND rel <> target) THEN
     RETURN;
@@ -47,12 +51,18 @@ DECLARE
   owed text;
   -- Set while a statement has inserted rows that came with labels.
   returned text;
+  moved text := nullif(current_setting(pmesh.moving(part), true), '');
 BEGIN
+  IF moved IS NOT NULL AND (op = 'INSERT' OR level = 'STATEMENT') THEN
+    PERFORM set_config(pmesh.moving(part), '', true);
+    -- A new row may follow a plain delete.
+    moved := CASE WHEN given <> pmesh.unfilled() THEN moved END;
+  END IF;
   -- The guard labels the whole table before it commits, unless its own statement labelled the row.
   IF mode IN ('wide', 'untraced') THEN
     IF (level, op) = ('ROW', 'INSERT')
       AND (mode = 'wide' AND pg_trigger_depth() = 1 AND given <> pmesh.unfilled()) IS NOT TRUE THEN
-      given := '-';
+      given := coalesce(moved, '-');
     END IF;
     RETURN given;
   END IF;
@@ -72,7 +82,7 @@ BEGIN
     own.kind := 'write';
     own.label := '-';
     IF (level, op) = ('ROW', 'INSERT') THEN
-      IF pmesh.is_shifted(target, given) THEN
+      IF (given = moved) IS NOT TRUE AND pmesh.is_shifted(target, given) THEN
         RAISE invalid_parameter_value USING MESSAGE =
           format('an insert into %s gives pmesh_label a value that is no label: name the columns', part);
       END IF;
@@ -96,13 +106,12 @@ BEGIN
       PERFORM pmesh.remember(names, columns, high_water) FROM pmesh.tables WHERE id = own.id AND NOT open;
     ELSIF current_setting(returned, true) = 'on' THEN
       INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
-      PERFORM pmesh.new_epoch() WHERE NOT EXISTS (SELECT FROM pmesh.unswept() WHERE id = own.id);
-      PERFORM pmesh.take_back(target), pmesh.owe_sweep(target), set_config(returned, '', true);
+      PERFORM pmesh.take_back(target), set_config(returned, '', true);
     END IF;
     RETURN NULL;
   ELSIF own.kind = 'write' AND op = 'INSERT' THEN
-    PERFORM set_config(returned, 'on', true) WHERE given IS NOT NULL;
-    given := pmesh.joined(coalesce(given, own.label), own.label);
+    PERFORM set_config(returned, 'on', true) WHERE given <> coalesce(moved, '') AND pg_trigger_depth() = 1;
+    given := pmesh.joined(coalesce(moved, given, own.label), concat_ws(',', given, own.label));
   ELSIF own.kind = 'write' THEN
     -- A trigger before the update could set it, but would have guards' updates lock each row twice.
     owed := pmesh.joined(former, given || ',' || own.label);
@@ -147,10 +156,15 @@ BEGIN
   IF TG_WHEN = 'BEFORE' AND current_setting('pmesh.plain', true) = pmesh.these_rows(TG_RELID)
     AND NEW.pmesh_label = pmesh.unfilled() THEN
     NEW.pmesh_label := '-';
+  ELSIF TG_LEVEL = 'ROW' AND TG_OP = 'DELETE' THEN
+    unused := CASE WHEN TG_WHEN = 'BEFORE' THEN set_config(pmesh.moving(TG_RELID), OLD.pmesh_label, true)
+      WHEN concat(current_setting('pmesh.guard', true)) NOT IN ('wide', 'untraced') THEN pmesh.keep_label(TG_RELID, OLD, NULL) END;
+    RETURN OLD;
   ELSIF TG_LEVEL = 'ROW' THEN
     NEW.pmesh_label := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NEW.pmesh_label, OLD.pmesh_label, NEW.ctid);
-    unused := CASE WHEN TG_OP = 'INSERT' AND concat(current_setting('pmesh.guard', true)) NOT IN ('wide', 'untraced')
-      THEN pmesh.look_up(TG_RELID, pmesh.inserted(TG_RELID), NEW) END;
+    unused := CASE WHEN current_setting('pmesh.guard', true) IN ('wide', 'untraced') THEN NULL
+      WHEN TG_OP = 'INSERT' THEN pmesh.look_up(TG_RELID, pmesh.inserted(TG_RELID), NEW)
+      ELSE pmesh.keep_label(TG_RELID, OLD, NEW) END;
   ELSE
     unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL) || set_config('pmesh.plain', '', true);
   END IF;
@@ -174,8 +188,9 @@ RETURNS TABLE (name text, events text, level text) LANGUAGE sql STABLE AS $$
   SELECT name, events, level FROM (VALUES
     ('pmesh_bypass', 'AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE', 'STATEMENT', 60),
     ('pmesh_bypass_new', 'BEFORE INSERT', 'ROW', 7),
-    ('pmesh_bypass_row', 'AFTER UPDATE', 'ROW', 17)) wanted (name, events, level, type)
-  WHERE NOT EXISTS (SELECT FROM pg_trigger
+    ('pmesh_bypass_row', 'AFTER UPDATE OR DELETE', 'ROW', 25),
+    ('pmesh_bypass_move', 'BEFORE DELETE', 'ROW', 11)) wanted (name, events, level, type)
+  WHERE (type <> 11 OR pg_partition_root(target) IS NOT NULL) AND NOT EXISTS (SELECT FROM pg_trigger
     WHERE tgrelid = target AND tgname = name::name AND tgtype = type AND NOT tgisinternal
       AND strpos(tgqual::text, ':funcid ' || 'pmesh.lacks_guard'::regproc::oid || ' ') > 0) $$;
 

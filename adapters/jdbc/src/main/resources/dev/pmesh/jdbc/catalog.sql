@@ -6,7 +6,9 @@
 CREATE OR REPLACE FUNCTION pmesh.expect(stamp text, epoch text) RETURNS text
 LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  present text := epoch || '/' || 'pmesh.installation'::regclass::oid || '/' || CASE
+  -- A database that is made from a template has all the other ids of that.
+  present text := epoch || (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database())
+    || '/' || 'pmesh.installation'::regclass::oid || '/' || CASE
     WHEN pg_is_in_recovery() THEN 'standby'
     ELSE extract(epoch FROM pg_postmaster_start_time())::text END;
 BEGIN
@@ -119,6 +121,7 @@ BEGIN
   FROM pmesh.tables t WHERE id = ANY (dropped) AND name = ANY (t.names);
   DELETE FROM pmesh.tombstones WHERE tbl = ANY (dropped || ARRAY(SELECT -unnest(dropped)));
   DELETE FROM pmesh.shapes WHERE tbl = ANY (dropped);
+  DELETE FROM pmesh.erasing WHERE tbl = ANY (dropped);
   DELETE FROM pmesh.copied USING pmesh.tables WHERE table_key = key AND id = ANY (dropped);
   DELETE FROM pmesh.tables WHERE id = ANY (dropped);
 END $$;

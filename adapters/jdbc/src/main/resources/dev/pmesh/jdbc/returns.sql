@@ -52,6 +52,10 @@ RETURNS void LANGUAGE sql AS $$
     columns = pmesh.with_past(a.columns || excluded.columns, a.columns),
     label = pmesh.merge(a.label, excluded.label) $$;
 
+-- Under earlier formats, an open table's deletes left no tombstones.
+SELECT pmesh.remember(names, columns, high_water) FROM pmesh.tables
+WHERE open AND EXISTS (SELECT FROM pmesh.installation WHERE version < 6);
+
 -- Takes in the control plane's high-water labels, for tables that are enrolled later. A key is a
 -- table's first name, with a + for each earlier table that had it.
 CREATE OR REPLACE FUNCTION pmesh.expect_back(keys text[], labels text[]) RETURNS void
@@ -91,6 +95,12 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.passport(target regclass) RETURNS jsonb LANGUAGE sql STABLE AS $$
   SELECT substring(col_description(attrelid, attnum) FROM '^pmesh 1 (.*)')::jsonb
   FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label' $$;
+
+-- All that a table has been enrolled in.
+CREATE OR REPLACE FUNCTION pmesh.databases_of(target regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT jsonb_array_elements_text(pmesh.passport(unnest(pmesh.parts(target))) -> 'databases'));
+END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.on_new_past() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN

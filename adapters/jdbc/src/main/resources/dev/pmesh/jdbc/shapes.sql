@@ -12,17 +12,22 @@ BEGIN
     FROM pg_class c WHERE c.oid = target);
 END $$;
 
+-- The columns of a table's key. Only one counts whose every change leaves a tombstone.
+CREATE OR REPLACE FUNCTION pmesh.key_of(target regclass) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT CASE WHEN bool_and(attgenerated = '') THEN jsonb_agg(attname ORDER BY place) END
+    FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place), pg_attribute
+    WHERE indrelid = target AND indisprimary AND indimmediate AND place <= indnkeyatts
+      AND attrelid = target AND attnum = num AND (SELECT relkind = 'r' FROM pg_class WHERE oid = target));
+END $$;
+
 -- A dump keeps only 'key', and the columns' order, 'name', 'type' and 'generated'.
 CREATE OR REPLACE FUNCTION pmesh.shape(target regclass) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_build_object('oid', c.oid, 'file', h.relfilenode, 'toast', nullif(h.reltoastrelid, 0),
     'fingerprint', pmesh.fingerprint(target),
     'born', (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1),
-    -- Only one whose every change leaves a tombstone.
-    'key', (SELECT CASE WHEN bool_and(attgenerated = '') THEN jsonb_agg(attname ORDER BY place) END
-      FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place), pg_attribute
-      WHERE indrelid = c.oid AND indisprimary AND indimmediate AND c.relkind = 'r' AND place <= indnkeyatts
-        AND attrelid = c.oid AND attnum = num),
+    'key', pmesh.key_of(target),
     'columns', (SELECT jsonb_agg(jsonb_build_object('num', attnum, 'name', attname,
         'type', concat_ws('/', least(atttypid, 16384), atttypmod,
           (SELECT 'inexact' FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)),
@@ -195,7 +200,7 @@ CREATE OR REPLACE FUNCTION pmesh.names_in(view regclass) RETURNS text[] LANGUAGE
 -- Whether it has changed, or came from a dump, so that a later change could not be told.
 CREATE OR REPLACE FUNCTION pmesh.is_behind(target regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN pmesh.changed_unseen(target) OR EXISTS (SELECT FROM pg_attribute, pmesh.last_shape(target) past
+  RETURN pmesh.changed_unseen(target) OR pmesh.was_switched_off(target) OR EXISTS (SELECT FROM pg_attribute, pmesh.last_shape(target) past
     WHERE attrelid = target AND attnum = -1 AND (past ->> 'oid', past ->> 'born') <> (attrelid::text, xmin::text));
 END $$;
 
@@ -208,6 +213,7 @@ DECLARE
     WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind IN ('r', 'p')));
   name text;
   target regclass;
+  unwatched regclass[];
 BEGIN
   -- A further migration in the middle of this would be recorded as followed.
   FOREACH target IN ARRAY targets LOOP
@@ -220,10 +226,15 @@ BEGIN
       END;
     END LOOP;
     PERFORM pmesh.fit(target);
+    IF pmesh.was_switched_off(target) THEN
+      unwatched := unwatched || target;
+      PERFORM pmesh.switch_on(part) FROM unnest(pmesh.parts(target)) part;
+    END IF;
   END LOOP;
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE dropped <> '{}' OR targets <> '{}';
   PERFORM pmesh.forget(dropped);
   PERFORM pmesh.follow(rel) FROM unnest(targets) rel WHERE pmesh.is_behind(rel);
+  PERFORM pmesh.cover_unwatched(rel) FROM unnest(unwatched) rel;
   DELETE FROM pmesh.views WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind = 'v');
   INSERT INTO pmesh.views
   SELECT c.oid, present FROM pg_class c LEFT JOIN pmesh.views ON rel = c.oid, pmesh.names_in(c.oid) present

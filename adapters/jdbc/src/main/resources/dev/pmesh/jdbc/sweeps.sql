@@ -70,7 +70,9 @@ DECLARE
 BEGIN
   EXECUTE format('SELECT concat(($1).%I)', col) INTO id USING given;
   key := coalesce(pmesh.exact_member(rtrim(id)), pmesh.member(rtrim(id)));
-  PERFORM pmesh.note_arrival(pmesh.root(part), pmesh.keeps_snapshot()) FROM pmesh.erased WHERE member = key;
+  PERFORM pmesh.note_arrival(pmesh.root(part), pmesh.keeps_snapshot()) FROM pmesh.erased
+  -- An erasure counts what its own triggers insert.
+  WHERE member = key AND concat(current_setting('pmesh.erasing', true)) = '';
   RETURN NULL;
 END $$;
 

@@ -47,6 +47,15 @@ abstract class OnOwnDatabase extends OnDatabase {
     }
   }
 
+  @CanIgnoreReturnValue
+  Map<String, Long> erase(String member) throws SQLException {
+    site.mesh.erase(member);
+    try (Connection operator = site.operator()) {
+      return new Erasure(operator, site.mesh.enforcer("app").gate().policy())
+          .erase(member, "ops", record -> {});
+    }
+  }
+
   /** The provider's, which no row security binds. */
   Connection superuser() throws SQLException {
     return server.byCertificate(site.database, Role.OPERATOR, "ops").getConnection();

@@ -97,6 +97,29 @@ class RollbackRecoveryTest extends Recovery {
     assertThat(site.ask("matcher", names).rows()).containsExactly("Ann", "Cy");
   }
 
+  @Test
+  void aSnapshotFromBeforeAnErasureIsRefusedThoughNoGuardHasWrittenSince() throws Exception {
+    start(false);
+    String names = "SELECT name FROM members ORDER BY id";
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + Site.POLICY);
+    assertThat(site.ask("matcher", names).rows()).contains("Bo");
+    site.closeGuard("app");
+    snapshot();
+    site.mesh.erase(2);
+    try (var operator = site.operator()) {
+      new Erasure(operator, site.mesh.policy(), site.mesh.registry())
+          .erase("2", "ops", record -> {});
+    }
+    onA.kill();
+    putSnapshotBack();
+    onA = server.start(a);
+    site.reconnect();
+
+    assertThatThrownBy(() -> site.ask("matcher", names)).hasMessageContaining("erase --again");
+    repeatErasures();
+    assertThat(site.ask("matcher", names).rows()).containsExactly("Ann", "Cy");
+  }
+
   private void repeatErasures() throws SQLException {
     try (var operator = site.operator()) {
       new Erasure(operator, site.mesh.enforcer("matcher").gate().policy())

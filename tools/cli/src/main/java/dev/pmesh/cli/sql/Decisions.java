@@ -18,6 +18,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** An admin's way to the control plane, for commands whose audit record comes first. */
 final class Decisions implements AutoCloseable {
@@ -58,9 +59,15 @@ final class Decisions implements AutoCloseable {
   void repeatErasures(Connection operator, Output output) throws SQLException {
     Policy policy = consent().inForce();
     if (policy.choices().hasErasures()) {
-      new Erasure(operator, policy)
-          .repeat(who(), this::record)
-          .forEach((table, rows) -> output.note("Rows erased again in " + table + ": " + rows));
+      Erasure erasure = new Erasure(operator, policy, registry());
+      Map<String, Long> erased;
+      try {
+        erased = erasure.repeat(who(), this::record);
+      } catch (Erasure.IncompleteException e) {
+        output.note("warning: erased members' rows may be left: " + e.getMessage());
+        erased = e.erased();
+      }
+      erased.forEach((table, rows) -> output.note("Rows erased again in " + table + ": " + rows));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Erasure;
 import dev.pmesh.jdbc.ShardCheck;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,10 @@ public final class MembersRows {
 
   /** The sums over all databases, and why they may lack some. */
   public record Found(Map<String, Long> rows, List<String> problems) {
+    private void add(Map<String, Long> more) {
+      more.forEach((table, count) -> rows.merge(table, count, Long::sum));
+    }
+
     public String describe() {
       return rows.isEmpty()
           ? "none"
@@ -56,6 +62,7 @@ public final class MembersRows {
     } else if (all.isEmpty()) {
       found.problems.add("no database was looked at; name each with --database or --url");
     }
+    Set<Qualifier> unvisited = Erasure.databases(registry, policy);
     for (String database : all) {
       var source =
           Databases.source(
@@ -65,12 +72,22 @@ public final class MembersRows {
                       ? Credentials.load(operator)
                       : control.credentials(Role.OPERATOR));
       try (Connection primary = new ShardCheck(source, registry).primary().getConnection()) {
-        visit
-            .in(new Erasure(primary, policy))
-            .forEach((table, rows) -> found.rows.merge(table, rows, Long::sum));
+        Erasure erasure = new Erasure(primary, policy, registry);
+        unvisited.remove(erasure.database());
+        found.add(visit.in(erasure));
+        erasure
+            .unsearched()
+            .forEach(why -> found.problems.add(Databases.name(database) + ": " + why));
       } catch (SQLException e) {
+        if (e instanceof Erasure.IncompleteException partly) {
+          found.add(partly.erased());
+        }
         found.problems.add(Databases.name(database) + ": " + e.getMessage());
       }
+    }
+    for (Qualifier database : all.isEmpty() ? Set.<Qualifier>of() : unvisited) {
+      found.problems.add(
+          database.name("*") + " was not looked at; name its database with --database or --url");
     }
     return found;
   }

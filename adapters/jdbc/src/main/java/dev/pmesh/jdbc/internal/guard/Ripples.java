@@ -47,7 +47,11 @@ final class Ripples {
   private record Ripple(Input whole, Manner manner, List<Integer> deciders) {}
 
   /** Rows that cascades have deleted, with the label that they had. */
-  private record Gone(int table, String label, String keys) {}
+  private record Gone(int table, String label, String keys) {
+    void bury(Session session, WrittenKeys written, String writer) throws SQLException {
+      session.runner().runOwn(written.bury(), writer, "[" + keys + "]", label);
+    }
+  }
 
   Ripples(Plans plans, Access access, Analysis analysis, Footprint own, Effects effects)
       throws SQLException {
@@ -140,8 +144,12 @@ final class Ripples {
       grounds = grounds.join(read.part(decider));
     }
     TableLabels table = new TableLabels(session, plans, whole);
+    WrittenKeys keys = new WrittenKeys(whole.table());
     if (ripple.manner != Manner.LISTED) {
       table.wroteAnyRow(grounds);
+      for (Gone rows : gone) {
+        rows.bury(session, keys, rows.label);
+      }
     } else {
       // Taking a member's rows away needs no consent.
       grounds = Whose.nobodys(gate.policy(), grounds);
@@ -151,11 +159,8 @@ final class Ripples {
       }
       table.admit(label);
       table.leftAnyRow(label, grounds);
-      WrittenKeys keys = new WrittenKeys(whole.table());
       for (Gone rows : gone) {
-        session
-            .runner()
-            .runOwn(keys.bury(), StoredLabel.text(label), "[" + rows.keys + "]", rows.label);
+        rows.bury(session, keys, StoredLabel.text(label));
         if (session.transaction().isCallers() && !keys.byPlace()) {
           Label covered = whole.held(gate.policy(), label);
           session.transaction().decision().wrote(whole, covered, gate.zone(), rows.keys);

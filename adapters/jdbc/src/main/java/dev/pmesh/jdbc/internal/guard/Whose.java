@@ -32,7 +32,8 @@ public record Whose(String column, KeyType type) {
 
   /** Null unless the policy names a column of the table that can hold members' ids. */
   public static @Nullable Whose of(Policy policy, Table table) {
-    String name = named(policy, table.qualifiedName());
+    String name =
+        table.subject(policy).filter(by -> !by.equals(Consent.AGGREGATES)).orElse(Consent.NONE);
     int at = name.equals(Consent.NONE) ? -1 : table.relation().columnNames().indexOf(name);
     KeyType type = at < 0 ? null : KeyType.of(table.relation().columns().get(at));
     return type == KeyType.INTEGER

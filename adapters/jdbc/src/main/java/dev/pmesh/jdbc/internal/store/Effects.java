@@ -36,6 +36,9 @@ import java.util.function.Consumer;
  * journal/ordinary-sql.md.
  */
 public final class Effects {
+  /** The last of the flaws that {@code relation.sql} looks for. */
+  private static final String ROW_SECURITY = "it has row security";
+
   private static final String NAMED =
       """
       SELECT nspname, relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace, CAST(? AS name[]) given
@@ -81,6 +84,7 @@ public final class Effects {
   private final Set<Table> views = new LinkedHashSet<>();
   private final Set<Call> calls = new LinkedHashSet<>();
   private boolean needsPath;
+  private boolean pastRowSecurity;
   private boolean confined = true;
 
   /** Tells of each table and view that it meets, also if it then fails. */
@@ -89,6 +93,12 @@ public final class Effects {
     this.access = access;
     this.analyzer = analyzer;
     this.met = met;
+  }
+
+  /** For an operator's statement, which may use the tables that have row security of their own. */
+  public Effects pastRowSecurity() {
+    pastRowSecurity = true;
+    return this;
   }
 
   /**
@@ -353,9 +363,9 @@ public final class Effects {
             .find(access, in, name)
             .orElseThrow(() -> new SQLException("a table is gone", Database.STALE));
     met.accept(table);
-    if (table.relation().unreadable() != null) {
-      throw UntraceableException.unsupported(
-          table.name() + " (" + table.relation().unreadable() + ")");
+    String flaw = table.relation().unreadable();
+    if (flaw != null && !(pastRowSecurity && flaw.equals(ROW_SECURITY))) {
+      throw UntraceableException.unsupported(table.name() + " (" + flaw + ")");
     }
     return table;
   }

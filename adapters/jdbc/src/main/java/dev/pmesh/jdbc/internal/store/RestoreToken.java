@@ -132,6 +132,13 @@ public final class RestoreToken {
     return token.isPresent() && record(access, token.get());
   }
 
+  /** Has guards notice the loss of what an operator has committed. A vouch that is due will too. */
+  public void cover(Access access) throws SQLException {
+    if (standing(access) == Standing.SOUND && !renew(access, -1)) {
+      throw contended();
+    }
+  }
+
   private boolean record(Access access, Token token) throws SQLException {
     for (int i = 0; i < TRIES; i++) {
       Mark mark = settle(access);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -29,13 +30,19 @@ public final class Sweeps {
 
   private Sweeps() {}
 
-  /** Runs what repeats the erasures in some tables. A restore in the meantime still counts. */
-  public static <T> T run(Access access, Collection<Table> tables, Queries.Work<T> sweep)
+  /**
+   * Runs what repeats the erasures, and notes the tables that it has cleaned. A restore in the
+   * meantime still counts.
+   */
+  public static <T> T run(
+      Access access, Queries.Work<T> sweep, Function<T, Collection<Table>> cleaned)
       throws SQLException {
     Map<Integer, String> before = marks(access, "pmesh.tables");
     T result = sweep.run();
     access.run(
-        NOTE, tables.stream().map(table -> before.get(table.id())).toArray(String[]::new), true);
+        NOTE,
+        cleaned.apply(result).stream().map(table -> before.get(table.id())).toArray(String[]::new),
+        true);
     return result;
   }
 

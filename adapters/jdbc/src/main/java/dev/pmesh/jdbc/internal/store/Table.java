@@ -1,7 +1,9 @@
 package dev.pmesh.jdbc.internal.store;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
@@ -41,6 +43,10 @@ public final class Table {
   private List<OwedSearches.Owed> owed = List.of();
 
   private final Qualifier database;
+
+  /** This one, and then those from which dumps have brought it. */
+  private final List<Qualifier> databases;
+
   private final List<Fingerprints.Print> prints;
   private final boolean changed;
   private final boolean plain;
@@ -72,6 +78,12 @@ public final class Table {
   /** From a row of {@code relation.sql}. */
   Table(Qualifier database, String schema, String name, ResultSet row) throws SQLException {
     this.database = database;
+    databases =
+        Stream.concat(
+                Stream.of(database),
+                strings(row.getArray("databases")).stream().map(Qualifier::database))
+            .distinct()
+            .toList();
     List<String> columnNames = strings(row.getArray("columns"));
     List<String> types = strings(row.getArray("types"));
     List<String> exact = strings(row.getArray("exact"));
@@ -322,9 +334,44 @@ public final class Table {
 
   /** The policy's label for the table, under every name that it has had. */
   public Optional<Label> source(Policy policy) {
-    return names.stream()
-        .flatMap(name -> policy.source(database, name).stream())
-        .reduce(Label::join);
+    return names.stream().flatMap(name -> sourcesOf(policy, name)).reduce(Label::join);
+  }
+
+  /** The policy's labels for one of its {@link #sourceNames}, in every database that has had it. */
+  public Stream<Label> sourcesOf(Policy policy, String name) {
+    return databases.stream().flatMap(in -> policy.source(in, name).stream());
+  }
+
+  /**
+   * Its entry under {@code subjects}, by any name that it has had. An entry with a column goes
+   * before the others, and gives that column's present name.
+   */
+  public Optional<String> subject(Policy policy) {
+    List<String> entries =
+        Stream.concat(Stream.of(displayName), Lists.reverse(names).stream())
+            .flatMap(name -> databases.stream().map(in -> in.name(name)))
+            .flatMap(name -> policy.rules().subjectOf(name).stream())
+            .map(entry -> presentName(entry.by()))
+            .toList();
+    List<String> columns =
+        entries.stream()
+            .filter(by -> !by.equals(Consent.NONE) && !by.equals(Consent.AGGREGATES))
+            .toList();
+    return Streams.concat(
+            columns.stream().filter(relation.columnNames()::contains),
+            columns.stream(),
+            entries.stream())
+        .findFirst();
+  }
+
+  private String presentName(String column) {
+    return relation.columnNames().contains(column)
+        ? column
+        : formerNames.stream()
+            .filter(pair -> pair.get(1).equals(column))
+            .map(pair -> pair.get(0))
+            .findFirst()
+            .orElse(column);
   }
 
   /**
@@ -352,8 +399,7 @@ public final class Table {
       }
       labels.addAll(own);
       formerNamesOf(column).forEach(former -> labels.addAll(sources(policy, former)));
-      pairedWith(column, borrowed)
-          .forEach(name -> policy.source(database, name).ifPresent(labels::add));
+      pairedWith(column, borrowed).flatMap(name -> sourcesOf(policy, name)).forEach(labels::add);
     }
     return Label.joinAll(labels);
   }
@@ -432,9 +478,7 @@ public final class Table {
   }
 
   private List<Label> sources(Policy policy, String column) {
-    return names.stream()
-        .flatMap(name -> policy.source(database, name + "." + column).stream())
-        .toList();
+    return names.stream().flatMap(name -> sourcesOf(policy, name + "." + column)).toList();
   }
 
   static List<String> strings(Array array) throws SQLException {

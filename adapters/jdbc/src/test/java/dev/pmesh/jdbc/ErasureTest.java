@@ -1,0 +1,139 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.policy.Qualifier;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An erasure leaves none of member 2's rows in what the policy lists, or fails and says where. */
+class ErasureTest extends OnOwnDatabase {
+  private static final String POLICY =
+      "consent: {ads: opt_out}\nsubjects: {members: id, 't_hers*': id}\n"
+          + Site.POLICY
+          + "  t_hers: []\n";
+
+  private static final String HERS = "CREATE TABLE t_hers (id, body) AS VALUES (1, 'a'), (2, 'b');";
+
+  private static final String IN_PARTS =
+      """
+      CREATE TABLE t_hers (id int, body text) PARTITION BY LIST (body);
+      CREATE TABLE t_new PARTITION OF t_hers FOR VALUES IN ('a');
+      CREATE TABLE t_old PARTITION OF t_hers DEFAULT; INSERT INTO t_hers VALUES (1, 'a'), (2, 'b');""";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", FORCE ROW LEVEL SECURITY"})
+  void rowSecurityHidesNoneOfHerRows(String forced) throws SQLException {
+    create(
+        HERS
+            + "CREATE POLICY own ON t_hers USING (false); ALTER TABLE t_hers ENABLE ROW LEVEL SECURITY"
+            + forced);
+
+    assertThat(erase("2")).isEqualTo(Map.of("members", 1L, "t_hers", 1L));
+
+    assertThat(asSuperuser("SELECT id FROM t_hers")).containsExactly("1");
+    assertFails("42501", () -> unguarded("TABLE t_hers"));
+  }
+
+  @Test
+  void theCopiesThatItsOwnTriggersMakeGoToo() throws SQLException {
+    create(
+        HERS
+            + """
+            CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS
+              'BEGIN INSERT INTO t_hers (id, body) VALUES (OLD.id, OLD.city); RETURN OLD; END';
+            CREATE TRIGGER keep AFTER DELETE ON members FOR EACH ROW EXECUTE FUNCTION keep()""");
+    assertThat(site.ask("matcher", "TABLE t_hers").rows()).hasSize(2);
+
+    assertThat(erase("2")).isEqualTo(Map.of("members", 1L, "t_hers", 2L));
+
+    assertThat(site.ask("matcher", "SELECT id FROM t_hers").rows()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        CREATE FUNCTION soft() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER soft BEFORE DELETE ON t_hers FOR EACH ROW EXECUTE FUNCTION soft() -- t_hers""",
+        "CREATE RULE soft AS ON DELETE TO t_hers DO INSTEAD NOTHING -- t_hers",
+        "CREATE TABLE t_hers_too AS SELECT 2 AS id -- t_hers_too",
+        "CREATE TABLE t_hers_total (n int); SELECT pmesh.enrol('t_hers_total') -- t_hers_total",
+        "ALTER TABLE t_hers DETACH PARTITION t_old -- t_old"
+      })
+  void aTableThatKeepsHerRowsIsNamedAndStopsNoOther(String obstacle) throws SQLException {
+    site.create(IN_PARTS);
+    site.mesh.apply(POLICY);
+    unguarded(obstacle);
+
+    assertThatThrownBy(() -> erase("2"))
+        .hasMessageStartingWith(obstacle.replaceAll("(?s).*-- ", "") + " ");
+
+    assertThat(site.ask("matcher", "SELECT id FROM members").rows()).containsOnly("1", "3");
+  }
+
+  @Test
+  void aRenamedTableAndColumnStayUnderSubjects() throws SQLException {
+    create(HERS);
+    site.create("ALTER TABLE t_hers RENAME TO t_likes; ALTER TABLE t_likes RENAME id TO member");
+    site.mesh.apply(POLICY + "  t_likes.member: []\n");
+    site.mesh.withdraw(2, "ads");
+
+    assertThat(site.ask("ads", "SELECT body FROM t_likes").rows()).containsExactly("a");
+    assertThat(erase("2")).containsEntry("t_likes", 1L);
+  }
+
+  @Test
+  void aPartitionThatIsAttachedAgainDoesNotBringHerBack() throws SQLException {
+    create(IN_PARTS);
+    unguarded("ALTER TABLE t_hers DETACH PARTITION t_old");
+    assertFails("55000", () -> erase("2"));
+    assertThat(site.ask("matcher", "SELECT id FROM t_hers").rows()).containsExactly("1");
+
+    unguarded("ALTER TABLE t_hers ATTACH PARTITION t_old DEFAULT");
+
+    assertFails("55000", () -> site.ask("matcher", "SELECT id FROM t_hers"));
+  }
+
+  @Test
+  void anOldClientsUpdateIsNoRestore() throws SQLException {
+    unguarded(
+        IN_PARTS
+            + """
+            CREATE TABLE t_hers_log (LIKE t_hers);
+            CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO t_hers_log SELECT OLD.*; RETURN NEW; END';
+            CREATE TRIGGER keep BEFORE UPDATE ON t_hers FOR EACH ROW EXECUTE FUNCTION keep()""");
+    site.mesh.apply(opening("t_*", POLICY + "  t_hers_log: []\n"));
+    enrol();
+    site.ask("matcher", "TABLE t_hers UNION TABLE t_hers_log");
+    erase("2");
+
+    unguarded("UPDATE t_hers SET body = 'c'");
+
+    assertThat(site.ask("matcher", "TABLE t_hers UNION TABLE t_hers_log").rows())
+        .containsOnly("1|a", "1|c");
+    unguarded("UPDATE t_hers SET id = 2, body = 'a'");
+    assertFails("55000", () -> site.ask("matcher", "TABLE t_hers"));
+  }
+
+  @Test
+  void theControlPlaneKnowsWhichDatabasesAreDue() throws SQLException {
+    create(HERS);
+    enrol();
+    assertThat(Erasure.databases(site.mesh.registry(), site.mesh.policy()))
+        .containsExactly(Qualifier.database(site.database));
+
+    site.mesh.apply(Site.POLICY + "  t_hers: []\n");
+    assertThat(Erasure.databases(site.mesh.registry(), site.mesh.policy())).isEmpty();
+  }
+
+  private void create(String tables) throws SQLException {
+    site.create(tables);
+    site.mesh.apply(POLICY);
+    assertThat(site.ask("matcher", "SELECT id FROM members").rows()).hasSize(3);
+  }
+}
