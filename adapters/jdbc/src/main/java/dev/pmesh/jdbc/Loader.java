@@ -11,6 +11,7 @@ import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.RestoreToken;
+import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -49,7 +50,8 @@ public final class Loader {
    */
   private final Map<Integer, List<Integer>> covered = new HashMap<>();
 
-  private record Enrolled(String name, String key, String sqlName, int id, Label floor) {}
+  private record Enrolled(
+      String name, String key, String sqlName, int id, Label floor, boolean open) {}
 
   /** Declares as a service, through an operator's connection in auto-commit mode. */
   public Loader(Connection operator, Enforcer enforcer) {
@@ -175,11 +177,14 @@ public final class Loader {
   private void requireAllowed(Map<String, Label> labels) throws SQLException {
     Qualifier database = Qualifier.database(Installation.read(Access.on(operator)).name());
     for (Map.Entry<String, Label> table : labels.entrySet()) {
-      Destination place = control.policy().get().destination(database.name(table.getKey()));
-      Label label = table.getValue();
-      if (!Label.PUBLIC.covers(label) && place.check(label) != Verdict.ALLOW) {
-        throw new SQLException(place.why(label).text(), "42501");
-      }
+      requireAllowed(
+          control.policy().get().destination(database.name(table.getKey())), table.getValue());
+    }
+  }
+
+  private static void requireAllowed(Destination place, Label label) throws SQLException {
+    if (!Label.PUBLIC.covers(label) && place.check(label) != Verdict.ALLOW) {
+      throw new SQLException(place.why(label).text(), "42501");
     }
   }
 
@@ -198,6 +203,11 @@ public final class Loader {
       Enrolled table = tables.get(declared.getKey());
       if (table == null) {
         throw new SQLException("no enrolled table is named " + declared.getKey(), "42P01");
+      }
+      Destination clients =
+          control.policy().get().destination(Table.sinkOf(database, table.name)).asExit();
+      if (table.open && !clients.observes()) {
+        requireAllowed(clients, declared.getValue());
       }
       byKey.put(table.key, declared.getValue());
     }
@@ -237,7 +247,7 @@ public final class Loader {
   private List<Enrolled> enrolled() throws SQLException {
     return Queries.list(
         operator,
-        "SELECT pmesh.name_of(rel), key, rel, id, floor FROM pmesh.tables"
+        "SELECT pmesh.name_of(rel), key, rel, id, floor, open FROM pmesh.tables"
             + " WHERE EXISTS (SELECT FROM pg_class WHERE oid = rel)",
         row ->
             new Enrolled(
@@ -245,6 +255,7 @@ public final class Loader {
                 row.getString(2),
                 row.getString(3),
                 row.getInt(4),
-                StoredLabel.parse(row.getString(5)).label()));
+                StoredLabel.parse(row.getString(5)).label(),
+                row.getBoolean(6)));
   }
 }

@@ -144,7 +144,7 @@ final class OpenTables {
   }
 
   private String sinkOf(String table) {
-    return "unguarded:" + schema.database() + "." + table;
+    return Table.sinkOf(schema.database(), table);
   }
 
   private Table load(Entry table) throws SQLException {

@@ -63,6 +63,7 @@ END $$;
 -- A data folder is known by when it was made or backed up. Without fsync, the same folder proves
 -- nothing after a restart. Three copies are known by what their keepers set. Marks from before
 -- format 3 have the files' change times, which a new mode or owner moves: that name is the alias.
+-- An owner sees no files, and tells a new server by its identifier, which marks before format 6 lack.
 DROP FUNCTION IF EXISTS pmesh.place;
 CREATE FUNCTION pmesh.place(token_id bigint, token_value uuid)
 RETURNS TABLE (objects text, server text, alias text, standby text, standby_clock bigint, name text,
@@ -71,7 +72,8 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT d.oid || '/' || split_part(pmesh.at(NULL), '/', 2),
     CASE WHEN kept THEN concat_ws('/', 'three copies', current_setting('pmesh.origin'),
       current_setting('pmesh.witnessed'))
-    ELSE concat_ws('/', own_name, unsynced, made, restored, timeline) END,
+    ELSE concat_ws('/', own_name, unsynced, made, restored, timeline,
+      (SELECT system_identifier FROM pg_control_system() WHERE version.modification IS NULL)) END,
     concat_ws('/', own_name, unsynced, coalesce(pmesh.millis(version.change), made),
       pmesh.millis(backup.change), timeline),
     CASE WHEN kept THEN current_setting('pmesh.seats') ELSE waits_for END,

@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -96,6 +97,34 @@ class GradualEnrolmentTest extends OnDatabase {
       assertFails("42501", () -> Site.run(old, "TABLE members"));
     }
     assertBlocked(() -> site.write("INSERT INTO ads_picks (id) VALUES (2)", "religion"));
+  }
+
+  @Test
+  void anOpenTableTakesNoMoreThanItsSinkAdmitsThoughItBecomesACarrier() throws SQLException {
+    site.admin(TABLES);
+    apply("ads_picks", ADS);
+    enrol();
+    site.write("INSERT INTO ads_picks (id) VALUES (1)");
+    site.mesh.apply(
+        policy("ads_picks", ADS).replace("table, purposes: [ads]", "table, carrier: true"));
+
+    site.write("INSERT INTO ads_picks (id) VALUES (2)", "clicks");
+    for (String write :
+        List.of(
+            "INSERT INTO ads_picks (id) VALUES (3)",
+            "UPDATE ads_picks SET body = 'quaker' WHERE id = 1",
+            "WITH made AS (INSERT INTO ads_picks (id) VALUES (3)) SELECT 1")) {
+      assertBlocked(() -> site.write(write, "religion"));
+    }
+    assertBlocked(() -> site.write("INSERT INTO ads_picks SELECT id + 9, faith FROM members"));
+    assertBlocked(
+        () ->
+            site.batch("app", "INSERT INTO ads_picks (id) VALUES (?)", List.of(3, 4), "religion"));
+    try (Connection old = site.operator()) {
+      Loader loader = new Loader(old, site.mesh.enforcer("app"));
+      assertFails("42501", () -> loader.raise(Map.of("ads_picks", site.mesh.label("religion"))));
+      assertThat(Site.run(old, "SELECT id, body FROM ads_picks")).containsOnly("1|null", "2|null");
+    }
   }
 
   @Test
@@ -219,10 +248,13 @@ class GradualEnrolmentTest extends OnDatabase {
   }
 
   private void apply(String tables, String sink) {
+    site.mesh.apply(policy(tables, sink));
+  }
+
+  private String policy(String tables, String sink) {
     String open = "  'unguarded:%s.%s': %s\n".formatted(site.database, tables, sink);
-    site.mesh.apply(
-        Site.POLICY.replace("sources:", open + "sources:")
-            + "  t_likes: [clicks]\n  t_likes.faith: [religion]\n  t_later: []\n  ads_picks: []\n");
+    return Site.POLICY.replace("sources:", open + "sources:")
+        + "  t_likes: [clicks]\n  t_likes.faith: [religion]\n  t_later: []\n  ads_picks: []\n";
   }
 
   private void enrol(String... only) throws SQLException {

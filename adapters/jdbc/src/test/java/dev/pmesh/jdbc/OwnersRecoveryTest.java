@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.local.postgres.Binaries;
+import dev.pmesh.local.postgres.PostgresNode;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,23 @@ class OwnersRecoveryTest extends Recovery {
   }
 
   @Test
+  void aDumpOnANewServerIsNoFormerPrimary() throws Exception {
+    PostgresNode fresh = server.node("c").set("cluster_name", "a");
+    aStandbyIsReadAndOnceItIsPromotedWaitsForAVouch();
+    asOwner(b, "pg_dump", "--enable-row-security", "-Fc", "-f" + backup);
+    onB.stop();
+    fresh.create();
+    server.start(fresh);
+
+    asOwner(fresh, "pg_restore", "-e", "" + backup);
+    site.create("SELECT");
+
+    site.reconnect();
+    assertThat(site.admin("SHOW cluster_name")).containsExactly("a");
+    assertThat(site.labelOf("notes", 1)).containsExactly("religion");
+  }
+
+  @Test
   void aDumpWithNoGrantsIsRefusedUntilEnrolmentAndThenFoundOut() throws Exception {
     start(false);
     asOwner("pg_dump", "--enable-row-security", "--no-acl", "-Fc", "-f" + backup);
@@ -113,10 +131,14 @@ class OwnersRecoveryTest extends Recovery {
   }
 
   private void asOwner(String program, String... arguments) throws Exception {
+    asOwner(a, program, arguments);
+  }
+
+  private void asOwner(PostgresNode node, String program, String... arguments) throws Exception {
     List<String> command =
         new ArrayList<>(
             List.of(
-                Binaries.find().path(program), "-dpostgresql://shop@" + a.address() + "/pmesh"));
+                Binaries.find().path(program), "-dpostgresql://shop@" + node.address() + "/pmesh"));
     command.addAll(List.of(arguments));
     ProcessBuilder process = new ProcessBuilder(command).redirectErrorStream(true);
     process.environment().put("PGPASSWORD", Server.PASSWORD);

@@ -1,6 +1,8 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import java.sql.SQLException;
 
@@ -40,10 +42,26 @@ record TableLabels(Session session, Plans plans, Input whole) {
   /** Blocks the write unless the table may hold a label, and has the high-water label cover it. */
   void admit(Label label) throws SQLException {
     session.transaction().holdings().add(session.readers().gate(), whole, label);
-    if (!whole.table().highWater().covers(label.anonymous())) {
-      session.database().raise(session.beside(), plans.schema(), whole.table(), label.anonymous());
-    }
+    raiseHighWater(label);
     session.transaction().wrote(whole, label);
+  }
+
+  /**
+   * Clients with no guard read all that an open table holds, so their sink must admit each rise.
+   */
+  void raiseHighWater(Label label) throws SQLException {
+    Table table = whole.table();
+    if (table.highWater().covers(label.anonymous())) {
+      return;
+    }
+    if (table.isOpen()) {
+      Gate gate = session.readers().gate();
+      Label all =
+          Whose.nobodys(gate.policy(), whole.held(gate.policy(), table.highWater().join(label)));
+      Target clients = gate.target(Table.sinkOf(plans.schema().database(), table.name())).asExit();
+      gate.check(all, clients, gate.self().name(), gate.zone().id());
+    }
+    session.database().raise(session.beside(), plans.schema(), table, label.anonymous());
   }
 
   boolean everyReadHas(Label label) {

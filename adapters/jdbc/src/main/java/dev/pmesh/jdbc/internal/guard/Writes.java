@@ -130,9 +130,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
       session.checkAhead(plans, plan.footprint());
     }
     session.database().noteWrite();
-    if (!plan.table().highWater().covers(label.anonymous())) {
-      session.database().raise(session.beside(), plans.schema(), plan.table(), label.anonymous());
-    }
+    new TableLabels(session, plans, plan.whole()).raiseHighWater(label);
     return label;
   }
 

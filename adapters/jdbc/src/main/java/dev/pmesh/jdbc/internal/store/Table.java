@@ -50,6 +50,7 @@ public final class Table {
   private final List<Fingerprints.Print> prints;
   private final boolean changed;
   private final boolean plain;
+  private final boolean open;
   private final String displayName;
   private final int id;
   private final String key;
@@ -109,6 +110,7 @@ public final class Table {
             .map(p -> new Fingerprints.Print(Long.parseLong(p.get(0)), Long.parseLong(p.get(1))))
             .toList();
     changed = row.getBoolean("changed");
+    open = row.getBoolean("open");
     plain = row.getBoolean("plain");
     List<String> primaryKey = strings(row.getArray("primary_key"));
     String definition = row.getString("definition");
@@ -233,6 +235,16 @@ public final class Table {
   /** Tells it from a topic, and from another database's table of that name. */
   public String qualifiedName() {
     return database.name(displayName);
+  }
+
+  /** Whether clients with no guard may use it. */
+  public boolean isOpen() {
+    return open;
+  }
+
+  /** The sink that stands for such clients of a table. */
+  public static String sinkOf(String database, String table) {
+    return "unguarded:" + database + "." + table;
   }
 
   /** Names it in the database's own records. */

@@ -1,7 +1,7 @@
 -- All that the guard must know about some tables or views of one schema, in one round trip.
 -- The server itself goes by the flags relhas..., which here save most of the look-ups.
 SELECT
-  c.oid::int8, relname, t.id, t.key, t.names, t.floor, t.doubt, pmesh.databases_of(c.oid) AS databases,
+  c.oid::int8, relname, t.id, t.key, t.names, t.floor, t.doubt, t.open, pmesh.databases_of(c.oid) AS databases,
   ARRAY(SELECT ARRAY[part::text, pmesh.relation_print(part)::text] FROM unnest(parts) part) AS prints,
   CASE WHEN relkind <> 'v' THEN pmesh.is_behind(c.oid) OR EXISTS (SELECT FROM pmesh.misfits(c.oid))
     ELSE v.names IS DISTINCT FROM v.present AND NOT v.renamed
