@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
@@ -37,6 +38,7 @@ final class Exchange {
   private final Request request;
   private final Response response;
   private @Nullable Identity caller;
+  private BooleanSupplier stillAdmitted = () -> true;
 
   Exchange(Request request, Response response) {
     this.request = request;
@@ -75,7 +77,9 @@ final class Exchange {
         .map(value -> value.substring("Bearer ".length()));
   }
 
-  void admit(Identity identity) {
+  /** {@code still} is asked before each write, as a session may end while its answer is sent. */
+  void admit(Identity identity, BooleanSupplier still) {
+    stillAdmitted = still;
     caller = identity;
   }
 
@@ -130,6 +134,7 @@ final class Exchange {
     } catch (JsonProcessingException e) {
       throw new HttpProblem(400, "the body is not JSON: " + e.getOriginalMessage());
     }
+    requireAdmitted();
     JsonFormat.parser().merge(text, builder);
     return builder;
   }
@@ -147,6 +152,9 @@ final class Exchange {
   }
 
   void send(String type, byte[] body) throws IOException {
+    if (response.getStatus() < 400) {
+      requireAdmitted();
+    }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, type);
     Content.Sink.write(response, true, ByteBuffer.wrap(body));
   }
@@ -154,7 +162,25 @@ final class Exchange {
   /** A body of unknown length. Only closing the writer tells the client that it is whole. */
   Writer stream(String type) {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, type);
-    return new OutputStreamWriter(Content.Sink.asOutputStream(response), UTF_8);
+    Content.Sink checked =
+        (last, bytes, written) -> {
+          if (stillAdmitted.getAsBoolean()) {
+            response.write(last, bytes, written);
+          } else {
+            written.failed(ended());
+          }
+        };
+    return new OutputStreamWriter(Content.Sink.asOutputStream(checked), UTF_8);
+  }
+
+  private void requireAdmitted() {
+    if (!stillAdmitted.getAsBoolean()) {
+      throw ended();
+    }
+  }
+
+  private static HttpProblem ended() {
+    return new HttpProblem(401, "the session has ended");
   }
 
   private EndPoint.@Nullable SslSessionData tls() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -94,23 +95,24 @@ final class Router extends Handler.Abstract {
         }
       }
       case STAFF, AUDITORS ->
-          admit(audience, exchange, sessions.holder(exchange).or(exchange::certificate));
-      case KEY_HOLDERS -> admit(audience, exchange, exchange.certificate());
+          admit(audience, exchange, () -> sessions.holder(exchange).or(exchange::certificate));
+      case KEY_HOLDERS -> admit(audience, exchange, exchange::certificate);
     }
   }
 
-  private static void admit(Audience audience, Exchange exchange, Optional<Identity> shown) {
+  private static void admit(
+      Audience audience, Exchange exchange, Supplier<Optional<Identity>> shown) {
     String missing =
         audience == Audience.KEY_HOLDERS
             ? "this takes a certificate"
             : "show a certificate, or sign in with the link that 'pmesh console' prints";
-    Identity caller = shown.orElseThrow(() -> new HttpProblem(401, missing));
+    Identity caller = shown.get().orElseThrow(() -> new HttpProblem(401, missing));
     if (!audience.roles().contains(caller.role())) {
       throw new HttpProblem(
           403,
           "%s may not do this, which is for the roles %s"
               .formatted(caller, audience.roles().stream().map(Role::unit).toList()));
     }
-    exchange.admit(caller);
+    exchange.admit(caller, () -> shown.get().filter(caller::equals).isPresent());
   }
 }
