@@ -67,13 +67,15 @@ public final class ControlNode implements Closeable {
     root =
         config.isRoot()
             ? parts.register(
-                new RootNode(config, credentials, channels, () -> replaced.complete(null)))
+                new RootNode(
+                    config, credentials, channels, revocations, () -> replaced.complete(null)))
             : null;
     if (cell == null) {
       warden = null;
       handover = null;
     } else {
-      warden = parts.register(new WardenNode(cell, config, credentials, channels));
+      warden =
+          parts.register(new WardenNode(cell, config, credentials, channels, revocations.all()));
       handover = new AuditHandover(cell, warden::directory, config.dir());
     }
   }

@@ -24,6 +24,7 @@ import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.ConsentsGrpc;
+import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeasesGrpc;
 import dev.pmesh.protocol.wire.NewVersion;
 import dev.pmesh.protocol.wire.NodeGrpc;
@@ -320,6 +321,7 @@ class AdminApiTest {
                     "FromWarden",
                     "Call",
                     "Consents/Stamp",
+                    "Consents/Before",
                     "Consents/Change",
                     "Consents/Fence",
                     "Consents/Show"),
@@ -340,6 +342,7 @@ class AdminApiTest {
                     "Revoke",
                     "AddRoots",
                     "Consents/Stamp",
+                    "Consents/Before",
                     "Consents/Change",
                     "Consents/Fence",
                     "Consents/Show",
@@ -352,6 +355,7 @@ class AdminApiTest {
                     "Observed",
                     "Call",
                     "FromRoot",
+                    "Consents/Before",
                     "Probe",
                     "Raft",
                     "Seed",
@@ -380,7 +384,9 @@ class AdminApiTest {
               () ->
                   root.submit(Ledger.command().setVersion(NewVersion.getDefaultInstance()).build()))
           .hasMessageContaining("PERMISSION_DENIED");
-      assertThat(root.submit(Ledger.command().setWitnessed(0).build()).getCode())
+      assertThat(
+              root.submit(Ledger.command().setRecalled(Directory.getDefaultInstance()).build())
+                  .getCode())
           .as("but it may tell what its disk has seen")
           .isZero();
     }

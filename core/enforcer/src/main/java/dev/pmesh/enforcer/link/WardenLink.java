@@ -12,6 +12,7 @@ import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.ConsentClient;
+import dev.pmesh.protocol.admin.Outset;
 import dev.pmesh.protocol.internal.lease.Drift;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Holder;
@@ -28,6 +29,7 @@ import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.PolicyUpdate;
+import dev.pmesh.protocol.wire.Position;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -49,6 +51,8 @@ public final class WardenLink implements ControlLink {
 
   private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(20);
 
+  private record Lease(Position position, long deadlineNanos) {}
+
   private final long incarnation = RandomIds.draw();
   private final LeaseThread thread = new LeaseThread();
   private final WardenChoice choice = new WardenChoice(incarnation);
@@ -64,6 +68,7 @@ public final class WardenLink implements ControlLink {
   private @Nullable Leaseholder enforcer;
   private final ConsentClient consent;
   private volatile List<String> roots = List.of();
+  private volatile Lease lease = new Lease(Position.getDefaultInstance(), HolderClock.nanos());
   private long revision;
   private boolean running = true;
 
@@ -81,9 +86,8 @@ public final class WardenLink implements ControlLink {
     var client = new RegistryClient(new Failover(leaseChannels, choice::addresses));
     var forLists = new RegistryClient(new Failover(channels, choice::addresses));
     registry = new RemoteRegistry(client, forLists, holder.reserve());
-    consent =
-        new ConsentClient(
-            new Failover(channels, () -> roots), CONSENT_PATIENCE, AdminClient.FOR_FENCES);
+    Failover toRoots = new Failover(channels, () -> roots);
+    consent = new ConsentClient(() -> toRoots, CONSENT_PATIENCE, AdminClient.FOR_FENCES);
     wills = new Wills(client::file);
     var origin = new LeaseLine.Origin(holder, thread, leaseChannels, LeaseLine.Level.WARDEN);
     discovery = new Discovery(thread, leaseChannels, seeds, this::learn, this::isInUse);
@@ -160,9 +164,11 @@ public final class WardenLink implements ControlLink {
 
   @Override
   public void choose(List<Choice> choices) {
+    Lease held = lease;
+    Outset outset = Outset.holding(held.position, held.deadlineNanos - HolderClock.nanos() > 0);
     try {
       // A choice goes on when the request that brought it is cancelled.
-      Context.ROOT.run(() -> consent.apply(choices));
+      Context.ROOT.run(() -> consent.apply(choices, outset));
     } catch (StatusRuntimeException e) {
       String why = String.valueOf(e.getStatus().getDescription());
       throw e.getStatus().getCode() == Status.Code.INVALID_ARGUMENT
@@ -214,6 +220,7 @@ public final class WardenLink implements ControlLink {
           policy.version() == held.version() || policy.keepsIdsOf(held),
           "the roots lost ids that this process may have in labels; restart it");
       enforcer().hold(policy, deadlineNanos);
+      lease = new Lease(holder.position(), deadlineNanos);
     }
 
     @Override

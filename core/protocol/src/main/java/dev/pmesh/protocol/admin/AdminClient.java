@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.admin;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Failover;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.AdminGrpc;
 import dev.pmesh.protocol.wire.ApproveReply;
@@ -56,6 +58,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +101,21 @@ public final class AdminClient implements AutoCloseable {
     List<String> given = List.copyOf(addresses);
     this.channels = new Channels(credentials);
     this.seeds = new Failover(channels, () -> given);
-    this.roots = new Failover(channels, () -> rootAddresses);
-    this.nodes = new Failover(channels, () -> union(given, rootAddresses));
+    Hearing hearing = new Hearing(channels, given);
+    this.roots =
+        new Failover(
+            channels,
+            () -> {
+              hearing.hold();
+              return rootAddresses;
+            });
+    this.nodes =
+        new Failover(
+            channels,
+            () -> {
+              hearing.hold();
+              return union(given, rootAddresses);
+            });
     this.rootAddresses = given;
     this.patience = patience;
   }
@@ -358,8 +374,14 @@ public final class AdminClient implements AutoCloseable {
 
   /** Members' choices. */
   public ConsentClient consent() {
-    roots.preferQuickest(this::learnRoots);
-    return new ConsentClient(roots, patience, forFences);
+    // Not yet, since a grant is dated from its call, and this may take seconds.
+    Supplier<Failover> found =
+        Suppliers.memoize(
+            () -> {
+              roots.preferQuickest(this::learnRoots);
+              return roots;
+            });
+    return new ConsentClient(found, patience, forFences);
   }
 
   public RegistryClient registry() {
@@ -388,8 +410,13 @@ public final class AdminClient implements AutoCloseable {
     return patience;
   }
 
+  private void learnRoots(Directory directory) {
+    Revoked.obey(directory.getRevoked());
+    noteRoots(directory);
+  }
+
   /** Known addresses keep their places, as the roster may be the older of the two. */
-  private synchronized void learnRoots(Directory directory) {
+  private synchronized void noteRoots(Directory directory) {
     rootAddresses = union(rootAddresses, Directories.addresses(Directories.roots(directory)));
   }
 

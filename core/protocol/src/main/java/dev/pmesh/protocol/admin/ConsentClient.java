@@ -1,8 +1,12 @@
 package dev.pmesh.protocol.admin;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.internal.link.Failover;
 import dev.pmesh.protocol.internal.link.FenceTurns;
@@ -13,10 +17,11 @@ import dev.pmesh.protocol.wire.Edition;
 import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.MemberQuery;
 import dev.pmesh.protocol.wire.MemberReport;
+import dev.pmesh.protocol.wire.Position;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Changes and shows members' choices. Any number of threads may use it, and their changes share
@@ -34,13 +40,26 @@ public final class ConsentClient {
   private static final Duration COMMIT = Duration.ofSeconds(10);
   private static final Duration WHOLE_AUDIT = Duration.ofMinutes(2);
 
-  private final Failover roots;
+  /**
+   * What became of a change.
+   *
+   * @param edition the one to {@link #fence}
+   * @param leftOut how many grants had no effect, as their members may have withdrawn since
+   */
+  public record Committed(long edition, long leftOut) {}
+
+  private final Supplier<Failover> roots;
   private final Duration patience;
   private final Duration forFences;
-  private final FenceTurns turns = new FenceTurns();
+  private final FenceTurns.ByStretch turns = new FenceTurns.ByStretch();
+
+  /** The stretch of each edition that its commits got. */
+  private final Cache<Long, Long> stretches = CacheBuilder.newBuilder().maximumSize(10_000).build();
+
+  private volatile Position seen = Position.getDefaultInstance();
 
   /** For an enforcer's link. Others call {@link AdminClient#consent}. */
-  public ConsentClient(Failover roots, Duration patience, Duration forFences) {
+  public ConsentClient(Supplier<Failover> roots, Duration patience, Duration forFences) {
     this.roots = roots;
     this.patience = patience;
     this.forFences = forFences;
@@ -48,51 +67,120 @@ public final class ConsentClient {
 
   /** Commits choices in their order, and returns once every enforcer obeys them. */
   public void apply(List<Choice> choices) {
-    fence(commit(choices), progress -> {});
+    apply(choices, Outset.holding(seen, false));
+  }
+
+  /** The same, for a change that began earlier. */
+  public void apply(List<Choice> choices, Outset outset) {
+    fence(whole(send(choices, outset), outset), progress -> {});
   }
 
   /**
-   * Makes choices durable, and gives the edition to {@link #fence}. After a failure some may stand,
-   * and it is safe to commit all again.
+   * Makes choices durable, and gives the edition to {@link #fence}. After a failure some may stand.
+   * It fails with ABORTED if a grant had no effect, as its member may have withdrawn since.
    */
   public long commit(List<Choice> choices) {
-    long edition = 0;
-    Map<List<?>, Choice> together = new LinkedHashMap<>();
-    Set<Long> erased = new HashSet<>();
-    for (Choice choice : choices) {
-      // Under one stamp, an erasure would outrank the grant that follows it.
-      if (together.size() == StampedChoices.LARGEST_BATCH
-          || (choice.action() == Choice.Action.GRANT && erased.contains(choice.member()))) {
-        edition = commitTogether(new ArrayList<>(together.values()));
-        together.clear();
-        erased.clear();
-      }
-      together.put(List.of(choice.member(), choice.purpose()), choice);
-      if (choice.action() == Choice.Action.ERASE) {
-        erased.add(choice.member());
-      }
-    }
-    return together.isEmpty() ? edition : commitTogether(new ArrayList<>(together.values()));
+    return commit(choices, Outset.holding(seen, false));
   }
 
-  private long commitTogether(List<Choice> choices) {
+  /** The same, for a change that began earlier. */
+  public long commit(List<Choice> choices, Outset outset) {
+    return toFence(whole(send(choices, outset), outset));
+  }
+
+  /** As {@link #commit}, but it only counts the grants that had no effect. */
+  public Committed offer(List<Choice> choices, Outset outset) {
+    Edition edition = send(choices, outset);
+    return new Committed(toFence(edition), (long) edition.getOvertaken() + edition.getDoubted());
+  }
+
+  /** Where the roots were when a change began, for a later attempt to go by. */
+  public Position position(Outset outset) {
+    Position position = position(outset, stamp());
+    if (position.getEdition() == 0) {
+      throw Status.ABORTED
+          .withDescription("the roots have started since this began; begin it again")
+          .asRuntimeException();
+    }
+    return position;
+  }
+
+  private Position position(Outset outset, Edition now) {
+    return outset.in(now, age -> call(QUICK, root -> root.before(age)));
+  }
+
+  private long toFence(Edition edition) {
+    stretches.put(edition.getNumber(), edition.getStretch());
+    return edition.getNumber();
+  }
+
+  /** A grant that is known to have raced with a refusal counts as made just before it. */
+  private static Edition whole(Edition edition, Outset outset) {
+    if (edition.getDoubted() > 0 || (edition.getOvertaken() > 0 && !outset.isExact())) {
+      throw Status.ABORTED
+          .withDescription(
+              "a grant had no effect, since the member may have withdrawn after it began;"
+                  + " repeat it only if it is still her last word")
+          .asRuntimeException();
+    }
+    return edition;
+  }
+
+  private Edition send(List<Choice> choices, Outset outset) {
+    Edition all = Edition.getDefaultInstance();
+    for (List<Choice> some : Lists.partition(lastWords(choices), StampedChoices.LARGEST_BATCH)) {
+      Edition next = sendTogether(some, outset);
+      seen = Histories.at(next.getStretch(), next.getNumber());
+      all =
+          next.toBuilder()
+              .setOvertaken(all.getOvertaken() + next.getOvertaken())
+              .setDoubted(all.getDoubted() + next.getDoubted())
+              .build();
+    }
+    return all;
+  }
+
+  /** Grants come first, as a long list's own refusals would make the roots forget the others. */
+  private static List<Choice> lastWords(List<Choice> choices) {
+    Map<List<?>, Choice> last = new LinkedHashMap<>();
+    Set<Long> erased = new HashSet<>();
+    for (Choice choice : choices) {
+      if (choice.action() == Choice.Action.ERASE) {
+        erased.add(choice.member());
+      } else if (isGrant(choice) && erased.contains(choice.member())) {
+        throw Status.INVALID_ARGUMENT
+            .withDescription(
+                "a grant cannot follow its member's erasure in one list; make two changes")
+            .asRuntimeException();
+      }
+      last.put(List.of(choice.member(), choice.purpose()), choice);
+    }
+    return last.values().stream()
+        .filter(choice -> !(isGrant(choice) && erased.contains(choice.member())))
+        .sorted(Comparator.comparing(choice -> !isGrant(choice)))
+        .toList();
+  }
+
+  private static boolean isGrant(Choice choice) {
+    return choice.action() == Choice.Action.GRANT;
+  }
+
+  private Edition sendTogether(List<Choice> choices, Outset outset) {
     long end = System.nanoTime() + patience.toNanos();
     while (true) {
-      // Hedged, which also turns the calls that follow away from a frozen root.
-      long stamp =
-          roots
-              .callAny(
-                  QUICK,
-                  patience,
-                  (root, deadline) ->
-                      ConsentsGrpc.newFutureStub(root)
-                          .withDeadline(deadline)
-                          .stamp(Empty.getDefaultInstance()))
-              .getNumber();
-      ChoiceBatch.Builder batch = ChoiceBatch.newBuilder();
-      choices.forEach(choice -> batch.addChoices(StampedChoices.of(choice, stamp)));
+      Edition now = stamp();
+      long before =
+          choices.stream().anyMatch(ConsentClient::isGrant)
+              ? position(outset, now).getEdition()
+              : 0;
+      ChoiceBatch.Builder batch =
+          ChoiceBatch.newBuilder()
+              .setStamped(Histories.at(now.getStretches().getCurrent(), now.getNumber()));
+      for (Choice choice : choices) {
+        batch.addChoices(StampedChoices.of(choice, isGrant(choice) ? before : now.getNumber()));
+      }
       try {
-        return call(COMMIT, root -> root.change(batch.build())).getNumber();
+        return call(COMMIT, root -> root.change(batch.build()));
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() != Status.Code.ABORTED || System.nanoTime() - end > 0) {
           throw e;
@@ -101,11 +189,33 @@ public final class ConsentClient {
     }
   }
 
+  /** Hedged, which also turns the calls that follow away from a frozen root. */
+  private Edition stamp() {
+    return roots
+        .get()
+        .callAny(
+            QUICK,
+            patience,
+            (root, deadline) ->
+                ConsentsGrpc.newFutureStub(root)
+                    .withDeadline(deadline)
+                    .stamp(Empty.getDefaultInstance()));
+  }
+
   /** Returns once no enforcer can go by older choices, telling meanwhile whom it waits for. */
   public void fence(long edition, Consumer<FenceProgress> progress) {
+    Long own = stretches.getIfPresent(edition);
+    long stretch = own != null ? own : stamp().getStretches().getCurrent();
+    fence(Edition.newBuilder().setNumber(edition).setStretch(stretch).build(), progress);
+  }
+
+  private void fence(Edition edition, Consumer<FenceProgress> progress) {
+    long stretch = edition.getStretch();
     long end = System.nanoTime() + forFences.toNanos();
     do {
-      if (turns.await(edition, oldest -> watch(oldest, progress))) {
+      if (turns
+          .of(stretch)
+          .await(edition.getNumber(), oldest -> watch(stretch, oldest, progress))) {
         return;
       }
     } while (System.nanoTime() - end < 0);
@@ -114,8 +224,8 @@ public final class ConsentClient {
         .asRuntimeException();
   }
 
-  private long watch(long edition, Consumer<FenceProgress> progress) {
-    Edition wanted = Edition.newBuilder().setNumber(edition).build();
+  private long watch(long stretch, long edition, Consumer<FenceProgress> progress) {
+    Edition wanted = Edition.newBuilder().setNumber(edition).setStretch(stretch).build();
     FenceProgress step = call(QUICK, root -> root.fence(wanted));
     progress.accept(step);
     return step.getFenced() ? edition : 0;
@@ -133,9 +243,12 @@ public final class ConsentClient {
   }
 
   private <T> T call(Duration each, Function<ConsentsGrpc.ConsentsBlockingStub, T> call) {
-    return roots.call(
-        each,
-        patience,
-        (root, deadline) -> call.apply(ConsentsGrpc.newBlockingStub(root).withDeadline(deadline)));
+    return roots
+        .get()
+        .call(
+            each,
+            patience,
+            (root, deadline) ->
+                call.apply(ConsentsGrpc.newBlockingStub(root).withDeadline(deadline)));
   }
 }

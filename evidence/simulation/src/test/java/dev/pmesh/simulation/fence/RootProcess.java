@@ -193,7 +193,7 @@ final class RootProcess extends Node {
     long revision = root.witnessedRevision();
     if (isMember()
         && raft.isLeader()
-        && raft.view().isOutbid(revision, root.witnessed() > raft.inForce().edition())) {
+        && raft.view().isOutbid(revision, raft.view().lacks(root.stray()))) {
       raft.submit(Ledger.command().setWitnessedRevision(revision).build());
     }
   }

@@ -6,11 +6,14 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentState;
+import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.StampedChoice;
+import dev.pmesh.protocol.wire.Stretches;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,23 +22,36 @@ import java.util.List;
 
 /** The members' choices, and the edition that they make with the policy. */
 final class Ballots {
-  /** A choice is refused once so many others have overtaken it. */
   private static final int RECENT_KEPT = 3 * StampedChoices.LARGEST_BATCH;
 
-  private final Deque<StampedChoice> recent = new ArrayDeque<>();
+  /** The latest grants, or the latest refusals. They include all with a stamp above the horizon. */
+  private final class Recent {
+    private final Deque<StampedChoice> oldestFirst = new ArrayDeque<>();
+    private long horizon;
+
+    /** Not in a recovery, which may be repeated or cut short and so needs its horizon to stand. */
+    void forgetOldest() {
+      while (oldestFirst.size() > RECENT_KEPT) {
+        StampedChoice oldest = oldestFirst.remove();
+        byMember.remove(oldest.getMember(), oldest);
+        horizon = Math.max(horizon, oldest.getStamp());
+      }
+    }
+  }
+
+  private final Recent grants = new Recent();
+  private final Recent refusals = new Recent();
   private final ListMultimap<Long, StampedChoice> byMember = ArrayListMultimap.create();
   private final boolean maybeLost;
   private Choices choices;
   private Policy inForce;
-  private long horizon;
-  private long millis;
 
   Ballots(ConsentState state, Policy policy) {
     choices = Choices.NONE.applyDelta(state.getChoices().asReadOnlyByteBuffer());
     inForce = policy.inForce(Math.max(state.getEdition(), policy.version()), choices);
     maybeLost = state.getMaybeLost();
-    horizon = state.getHorizon();
-    millis = state.getMillis();
+    grants.horizon = state.getHorizon();
+    refusals.horizon = state.hasRefusalHorizon() ? state.getRefusalHorizon() : state.getHorizon();
     state.getRecentList().forEach(this::remember);
   }
 
@@ -44,11 +60,7 @@ final class Ballots {
   }
 
   long horizon() {
-    return horizon;
-  }
-
-  long millis() {
-    return millis;
+    return grants.horizon;
   }
 
   /** Rejects a first policy that takes members to consent whose withdrawals may have been lost. */
@@ -69,33 +81,65 @@ final class Ballots {
     return maybeLost && inForce.version() == 0;
   }
 
-  /** Begins an edition. A resume's version is past all that was lost, editions included. */
   long publish(Policy policy) {
-    inForce = policy.inForce(Math.max(inForce.edition() + 1, policy.version()), choices);
+    return publish(policy, 0);
+  }
+
+  /** Begins an edition past one that is known to be lost. A resume's version is past the others. */
+  long publish(Policy policy, long lost) {
+    inForce =
+        policy.inForce(Math.max(Math.max(inForce.edition(), lost) + 1, policy.version()), choices);
     return inForce.edition();
   }
 
-  /** Gives the edition that has the choices. Suspended roots keep them for the resume's. */
-  long cast(ChoiceBatch batch, boolean suspended) {
-    if (batch.getRecovered()) {
-      count(batch.getChoicesList());
-      return suspended ? inForce.edition() : publish(inForce);
+  /** Tells which edition has the choices. Suspended roots keep them for the resume's. */
+  Outcome cast(ChoiceBatch batch, Stretches history, boolean suspended) {
+    if (!batch.getRecovered()) {
+      requireFresh(batch, history, suspended);
     }
+    Outcome.Builder outcome = count(batch.getChoicesList());
+    if (!batch.getRecovered()) {
+      grants.forgetOldest();
+      refusals.forgetOldest();
+    }
+    return outcome
+        .setEdition(suspended || inForce.version() == 0 ? inForce.edition() : publish(inForce))
+        .setStretch(history.getCurrent())
+        .build();
+  }
+
+  /**
+   * A refusal's stamp must outrank the grants that are forgotten, and those that were recovered.
+   */
+  void requireFresh(ChoiceBatch batch, Stretches history, boolean suspended) {
     if (suspended) {
       throw Seeds.suspended();
     }
-    if (batch.getChoicesList().stream().anyMatch(choice -> choice.getStamp() <= horizon)) {
-      throw Status.ABORTED.withDescription("the stamp is too old").asRuntimeException();
+    // A batch in the log of an earlier release names no position, and was acknowledged.
+    long lowest = Math.max(grants.horizon + 1, batch.hasStamped() ? history.getResumed() : 0);
+    if (!Histories.contains(history, batch.getStamped())
+        || batch.getChoicesList().stream()
+            .anyMatch(
+                choice ->
+                    choice.getStamp() > inForce.edition()
+                        || (!StampedChoices.isGrant(choice) && choice.getStamp() < lowest))) {
+      throw Status.ABORTED.withDescription("the change needs a new stamp").asRuntimeException();
     }
-    count(batch.getChoicesList());
-    forgetOldest();
-    millis = batch.getMillis();
-    return publish(inForce);
   }
 
-  private void count(List<StampedChoice> batch) {
+  private Outcome.Builder count(List<StampedChoice> batch) {
+    Outcome.Builder outcome = Outcome.newBuilder();
     List<Choice> steps = new ArrayList<>();
-    for (StampedChoice choice : batch) {
+    List<Integer> granted = new ArrayList<>();
+    for (int i = 0; i < batch.size(); i++) {
+      StampedChoice choice = batch.get(i);
+      if (StampedChoices.isGrant(choice)) {
+        if (choice.getStamp() <= refusals.horizon && meetsRefusal(choice)) {
+          outcome.addDoubted(i);
+          continue;
+        }
+        granted.add(i);
+      }
       remember(choice);
       // Those that have overtaken it take effect again, after it.
       byMember.get(choice.getMember()).stream()
@@ -104,19 +148,16 @@ final class Ballots {
           .forEach(other -> steps.add(StampedChoices.plain(other)));
     }
     choices = choices.with(steps);
+    granted.stream().filter(i -> meetsRefusal(batch.get(i))).forEach(outcome::addOvertaken);
+    return outcome;
   }
 
-  /** Not in a recovery, which may be repeated or cut short and so needs its horizon to stand. */
-  private void forgetOldest() {
-    while (recent.size() > RECENT_KEPT) {
-      StampedChoice oldest = recent.remove();
-      byMember.remove(oldest.getMember(), oldest);
-      horizon = Math.max(horizon, oldest.getStamp());
-    }
+  private boolean meetsRefusal(StampedChoice grant) {
+    return StampedChoices.isRefused(choices, StampedChoices.plain(grant));
   }
 
   private void remember(StampedChoice choice) {
-    recent.add(choice);
+    (StampedChoices.isGrant(choice) ? grants : refusals).oldestFirst.add(choice);
     byMember.put(choice.getMember(), choice);
   }
 
@@ -124,14 +165,15 @@ final class Ballots {
     if (mayLackChoices()) {
       state.getConsentBuilder().setMaybeLost(true);
     }
-    if (!recent.isEmpty() || inForce.edition() != inForce.version()) {
+    if (!byMember.isEmpty() || inForce.edition() != inForce.version()) {
       state
           .getConsentBuilder()
           .setEdition(inForce.edition())
           .setChoices(UnsafeByteOperations.unsafeWrap(choices.deltaFrom(Choices.NONE)))
-          .addAllRecent(recent)
-          .setHorizon(horizon)
-          .setMillis(millis);
+          .addAllRecent(grants.oldestFirst)
+          .addAllRecent(refusals.oldestFirst)
+          .setHorizon(grants.horizon)
+          .setRefusalHorizon(refusals.horizon);
     }
   }
 }

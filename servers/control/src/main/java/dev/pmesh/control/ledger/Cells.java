@@ -29,7 +29,7 @@ final class Cells {
     for (CellEntry cell : remembered) {
       int index = indexOf(directory, cell.getName());
       if (index < 0) {
-        whole.addCells(cell);
+        whole.addCells(cell).addUnreadCells(cell.getName());
       } else if (cell.getStateValue() > directory.getCells(index).getStateValue()) {
         whole.getCellsBuilder(index).setState(cell.getState()).setHeir(cell.getHeir());
       }

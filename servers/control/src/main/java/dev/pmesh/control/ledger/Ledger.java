@@ -6,8 +6,11 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
 import dev.pmesh.protocol.internal.lease.Drift;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
+import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.Inventory;
+import dev.pmesh.protocol.wire.Ages;
 import dev.pmesh.protocol.wire.Approval;
+import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.Directory;
@@ -16,16 +19,19 @@ import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NewVersion;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.PolicyUpdate;
+import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Stretches;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,6 +59,20 @@ public final class Ledger {
   /** What leases depend on. */
   public record View(
       long lineage, Policy policy, Directory directory, long longestTermMillis, boolean suspended) {
+    /** Whether a holder's position shows a loss of commits that no resume has followed. */
+    public boolean lacks(Position held) {
+      return !Histories.accountsFor(stretches(), held) && held.getEdition() < HIGHEST_REVISION;
+    }
+
+    /** Whether leases and reserves may be given. */
+    public boolean grants() {
+      return !suspended && directory.getUnreadCellsCount() == 0;
+    }
+
+    public Stretches stretches() {
+      return directory.getStretches();
+    }
+
     /**
      * Whether holders ignore this directory and roster for those of a restore that was given up. If
      * they also have a later version it was not given up, and these roots must not outbid it.
@@ -69,6 +89,7 @@ public final class Ledger {
   private final Records records;
   private final Reserves reserves;
   private final Ballots ballots;
+  private final Timeline timeline = new Timeline();
   private final Set<Approval> approvals;
   private final Map<Long, Outcome> done = new LinkedHashMap<>();
   private History history;
@@ -100,6 +121,7 @@ public final class Ledger {
             state.getLongestTermMillis(),
             state.getSuspended());
     ballots = new Ballots(state.getConsent(), view.policy);
+    timeline.note(ballots.inForce().edition());
   }
 
   public static Command.Builder command() {
@@ -120,14 +142,22 @@ public final class Ledger {
     return ballots.inForce();
   }
 
-  /** No choice with this stamp or a lower one can be committed any more. */
+  /** No refusal with this stamp or a lower one can be committed any more. */
   public synchronized long consentHorizon() {
     return ballots.horizon();
   }
 
-  /** When choices were last committed, or zero. */
-  public synchronized long consentMillis() {
-    return ballots.millis();
+  /** Rejects choices that would not be committed, before they are audited. */
+  public synchronized void requireFresh(ChoiceBatch batch) {
+    ballots.requireFresh(batch, view.stretches(), view.suspended);
+  }
+
+  /** The newest editions that this root had applied so long ago. */
+  public synchronized Ages olderThan(long nanos) {
+    return Ages.newBuilder()
+        .setStretch(view.stretches().getCurrent())
+        .addAllEditions(timeline.olderThan(nanos))
+        .build();
   }
 
   /** What a root that has been a member for so long should commit. Mostly, the empty command. */
@@ -233,6 +263,7 @@ public final class Ledger {
     Outcome outcome = done.get(command.getId());
     if (outcome == null) {
       outcome = attempt(command);
+      timeline.note(inForce().edition());
       if (command.getId() != 0) {
         done.put(command.getId(), outcome);
         trim(done.keySet(), OUTCOMES_KEPT);
@@ -290,16 +321,15 @@ public final class Ledger {
         case CELL_STATE -> publish(Cells.retire(view.directory, command.getCellState()));
         case RECALLED -> publish(Memory.recall(view.directory, command.getRecalled()));
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));
-        case WITNESSED ->
-            suspendIfBehind(
-                command.getWitnessed(), command.getMillis(), command.getLongestTermMillis());
+        case WITNESSED -> suspendIf(command.getWitnessed() > inForce().edition(), command);
+        case STRAY -> suspendIf(view.lacks(command.getStray()), command);
         case WITNESSED_REVISION -> overtake(command.getWitnessedRevision());
         // Unlike a count, the revision does not repeat after a restore.
         case ROLL_CALL ->
             publish(
                 view.directory.toBuilder().setRollCall(view.directory.getRevision() + 1).build());
         case FILING -> outcome.getRegistryBuilder().setReceipt(file(command.getFiling()));
-        case CHOICES -> outcome.setEdition(ballots.cast(command.getChoices(), view.suspended));
+        case CHOICES -> outcome.mergeFrom(choose(command.getChoices()));
         case TICK -> reserves.age(command.getTick());
         case ANNOUNCE -> outcome.getRegistryBuilder().setAnnouncement(announce());
         case OUTLASTED -> forgetLongerTerms(command.getOutlasted());
@@ -320,16 +350,19 @@ public final class Ledger {
     if (view.suspended && !version.getResume()) {
       throw Seeds.suspended();
     }
+    requireApprovals(version);
     Policy next = view.policy.applyDelta(version.getDelta().toByteArray());
     ballots.requireChoicesFor(next);
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
+    long edition = ballots.publish(next);
     if (view.suspended) {
+      directory.getStretchesBuilder().setResumed(edition);
       records.doubtAll();
       records.assumeSent(view.policy);
       records.assumeSent(next);
       Memory.noteResume(directory, next);
     }
-    history = history.with(version, ballots.publish(next));
+    history = history.with(version, edition);
     approvals.clear();
     view = new View(view.lineage, next, view.directory, view.longestTermMillis, false);
     publish(directory.build());
@@ -339,8 +372,35 @@ public final class Ledger {
         .build();
   }
 
+  /** A revocation may have dropped them since the change was prepared. */
+  private void requireApprovals(NewVersion version) {
+    String digest = version.getDigest();
+    if (!digest.isEmpty()
+        && !(approvers(digest).containsAll(version.getInfo().getApprovedByList())
+            && waivers(digest).containsAll(version.getInfo().getWaiversList()))) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "a revocation has dropped this change's approvals and waivers; its owners must give them again")
+          .asRuntimeException();
+    }
+  }
+
+  private Outcome choose(ChoiceBatch batch) {
+    if (batch.getCallersList().stream().anyMatch(revoked::contains)) {
+      // The other callers then try again.
+      throw Status.ABORTED
+          .withDescription("a caller's certificate is revoked")
+          .asRuntimeException();
+    }
+    Outcome outcome = ballots.cast(batch, view.stretches(), view.suspended);
+    List<String> unread = new ArrayList<>(view.directory.getUnreadCellsList());
+    unread.removeAll(batch.getReadCellsList());
+    publish(view.directory.toBuilder().clearUnreadCells().addAllUnreadCells(unread).build());
+    return outcome;
+  }
+
   private Receipt file(Filing filing) {
-    if (view.suspended) {
+    if (!view.grants()) {
       throw Seeds.suspended();
     }
     if (filing.getLineage() != view.lineage) {
@@ -358,8 +418,7 @@ public final class Ledger {
     Directory next = Revoking.asked(view.directory, added, caller);
     if (!next.equals(view.directory)) {
       publish(next);
-      // They may have been given with the stolen key.
-      approvals.clear();
+
       if (view.policy.version() > 0) {
         ballots.publish(inForce());
       }
@@ -372,9 +431,12 @@ public final class Ledger {
   }
 
   /** Whatever a holder has was committed before this command, unless commits have been lost. */
-  private void suspendIfBehind(long witnessed, long millis, long lostTerm) {
-    if (witnessed > inForce().edition() && !view.suspended) {
+  private void suspendIf(boolean behind, Command witness) {
+    if (behind && !view.suspended) {
+      long millis = witness.getMillis();
+      long lostTerm = witness.getLongestTermMillis();
       Directory.Builder directory = view.directory.toBuilder();
+      directory.getStretchesBuilder().setLost(witness.getStray().getEdition());
       long next = directory.getRevision() + 1;
       // By the sender's clock, so that all roots get the same. Commands of 0.1.0 lack it.
       long revision = millis == 0 ? Seeds.pastAllLost(next) : Math.max(next, millis);
@@ -438,6 +500,8 @@ public final class Ledger {
   private void publish(Directory directory) {
     if (directory.getRevokedAt() != view.directory.getRevokedAt()) {
       revoked = Revoking.keys(directory.getRevoked());
+      // Any may have been given with the stolen key, since a control node's acts for every owner.
+      approvals.clear();
     }
     if (!directory.equals(view.directory)) {
       Directory revised = directory.toBuilder().setRevision(directory.getRevision() + 1).build();

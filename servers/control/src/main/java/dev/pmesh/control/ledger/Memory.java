@@ -1,7 +1,9 @@
 package dev.pmesh.control.ledger;
 
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Revocations;
 
 /**
  * The part of the directory that wardens keep on disk, and give back to roots that were restored.
@@ -16,6 +18,11 @@ public final class Memory {
         .setResumedCategories(directory.getResumedCategories())
         .setResumedPurposes(directory.getResumedPurposes())
         .build();
+  }
+
+  /** The command that gives the roots back revocations which they have lost. */
+  public static Command.Builder recalling(Revocations known) {
+    return Ledger.command().setRecalled(Directory.newBuilder().setRevoked(known));
   }
 
   public static Directory recall(Directory directory, Directory remembered) {

@@ -1,9 +1,11 @@
 package dev.pmesh.control.ledger;
 
+import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.protocol.wire.RootStateOrBuilder;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -41,6 +43,8 @@ public final class Seeds {
         seed.addReserves(Reserves.forgotten(Math.max(reserve, longestTerm.toMillis())));
       }
     }
+    directory.setStretches(
+        Histories.begin(directory.getStretches(), edition(seed), founding.getGroup().getId()));
     directory.setTermMillis(founding.getTermMillis()).setReserveMillis(founding.getReserveMillis());
     directory.getRosterBuilder().clear().addAllSeats(founding.getSeatsList());
     revise(directory, revision);
@@ -61,6 +65,16 @@ public final class Seeds {
   /** Which stretch of the control plane's life a state is from, with no commit lost within it. */
   public static long branch(RootState state) {
     return state.getBranch() == 0 ? state.getLineage() : state.getBranch();
+  }
+
+  /** Of a state's policy, or zero. */
+  public static long version(RootStateOrBuilder state) {
+    int versions = state.getHistoryCount();
+    return versions == 0 ? 0 : state.getHistory(versions - 1).getInfo().getVersion();
+  }
+
+  public static long edition(RootStateOrBuilder state) {
+    return Math.max(state.getConsent().getEdition(), version(state));
   }
 
   static void revise(Directory.Builder directory, long revision) {

@@ -1,6 +1,7 @@
 package dev.pmesh.control.ledger;
 
 import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.protocol.wire.Position;
 import java.time.Duration;
 
 /** The command with which a witness stops roots that went back in time. */
@@ -14,8 +15,16 @@ public final class Suspension {
    * @param longestTerm of any lease that the lost commits may have given
    */
   public static Command.Builder below(long version, long restored, Duration longestTerm) {
+    return after(restored, longestTerm).setWitnessed(version);
+  }
+
+  /** Suspends the roots if they do not account for a holder's position. */
+  public static Command.Builder lacking(Position held, Duration longestTerm) {
+    return after(0, longestTerm).setStray(held);
+  }
+
+  private static Command.Builder after(long restored, Duration longestTerm) {
     return Ledger.command()
-        .setWitnessed(version)
         .setMillis(Seeds.pastAllLost(restored + 1))
         .setLongestTermMillis(longestTerm.toMillis());
   }

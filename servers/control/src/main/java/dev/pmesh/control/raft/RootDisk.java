@@ -55,12 +55,14 @@ public final class RootDisk {
     }
 
     private static DiskPosition.Builder position(RootState state) {
-      int versions = state.getHistoryCount();
+
       return DiskPosition.newBuilder()
           .setEpoch(state.getEpoch())
           .setLineage(state.getLineage())
           .setBranch(Seeds.branch(state))
-          .setVersion(versions == 0 ? 0 : state.getHistory(versions - 1).getInfo().getVersion());
+          .setVersion(Seeds.version(state))
+          .setEdition(Seeds.edition(state))
+          .setRevision(state.getDirectory().getRevision());
     }
   }
 

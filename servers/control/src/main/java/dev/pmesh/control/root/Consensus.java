@@ -6,8 +6,11 @@ import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.wire.Age;
+import dev.pmesh.protocol.wire.Ages;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.ConsentsGrpc;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
@@ -61,6 +64,21 @@ final class Consensus {
   Ledger having(long edition) throws IOException {
     Ledger ledger = local().orElseThrow(Consensus::notMember);
     return ledger.inForce().edition() < edition ? read() : ledger;
+  }
+
+  /**
+   * The newest editions of at least an age. Any root's answer is true, but only the leader is sure
+   * to have applied an edition before it was acknowledged.
+   */
+  Ages olderThan(Age age, boolean askLeader) throws IOException {
+    Replica replica = member().replica().orElseThrow(Consensus::notMember);
+    String leader = replica.leaderAddress().orElse(null);
+    if (!askLeader || leader == null || replica.isLeader()) {
+      return local().orElseThrow(Consensus::notMember).olderThan(age.getNanos());
+    }
+    return ConsentsGrpc.newBlockingStub(channels.to(leader))
+        .withDeadlineAfter(replica.tempo().stretch(FORWARD))
+        .before(age);
   }
 
   /** Commits a command that is safe to apply twice, and throws if the ledger rejects it. */

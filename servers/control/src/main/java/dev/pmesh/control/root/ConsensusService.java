@@ -96,12 +96,8 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
     Replies.one(
         out,
         () -> {
-          // All that a warden may commit is what it knows of cells, and what its disk has seen.
-          require(
-              callerIsRoot()
-                  || command.hasCell()
-                  || command.hasRecalled()
-                  || command.hasWitnessed());
+          // All that a warden may commit is what it knows of cells and revocations.
+          require(callerIsRoot() || command.hasCell() || command.hasRecalled());
           return replica().submit(command);
         });
   }

@@ -1,17 +1,21 @@
 package dev.pmesh.control.root;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.audit.RootAuditWriter;
 import dev.pmesh.control.ledger.Ledger;
-import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.rpc.Access;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.ChoiceBatch;
+import dev.pmesh.protocol.wire.Edition;
+import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.StampedChoice;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -38,7 +42,11 @@ final class ConsentDesk implements AutoCloseable {
   private static final int RECORDS_AT_ONCE = 2_000;
 
   private record Request(
-      List<StampedChoice> choices, String by, Context call, CompletableFuture<Long> edition) {}
+      ChoiceBatch choices,
+      String by,
+      long certificate,
+      Context call,
+      CompletableFuture<Edition> edition) {}
 
   private final Consensus consensus;
   private final RootAuditWriter audit;
@@ -54,9 +62,11 @@ final class ConsentDesk implements AutoCloseable {
   }
 
   /** Returns once the choices are in the audit and the log, with the edition that has them. */
-  long change(List<StampedChoice> choices, String by) throws IOException {
+  Edition change(ChoiceBatch choices, String by) throws IOException {
     check(choices);
-    Request request = new Request(choices, by, Context.current(), new CompletableFuture<>());
+    Request request =
+        new Request(
+            choices, by, Access.certificate(), Context.current(), new CompletableFuture<>());
     if (!waiting.offer(request)) {
       throw new IOException("too many changes of consent at once; send them in lists");
     }
@@ -71,19 +81,19 @@ final class ConsentDesk implements AutoCloseable {
     }
   }
 
-  private void check(List<StampedChoice> choices) throws IOException {
+  private void check(ChoiceBatch batch) throws IOException {
+    List<StampedChoice> choices = batch.getChoicesList();
     if (choices.isEmpty() || choices.size() > StampedChoices.LARGEST_BATCH) {
       throw invalid("a change has 1 to " + StampedChoices.LARGEST_BATCH + " choices");
     }
-    var stamps = choices.stream().mapToLong(StampedChoice::getStamp).summaryStatistics();
-    Ledger ledger = consensus.having(stamps.getMax());
-    if (ledger.view().suspended()) {
-      throw Seeds.suspended();
+    if (!batch.hasStamped()) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("this client cannot order its choices; upgrade it")
+          .asRuntimeException();
     }
+    Ledger ledger = consensus.having(batch.getStamped().getEdition());
+    ledger.requireFresh(batch);
     Policy policy = ledger.inForce();
-    if (stamps.getMin() <= ledger.consentHorizon() || stamps.getMax() > policy.edition()) {
-      throw Status.ABORTED.withDescription("the change needs a new stamp").asRuntimeException();
-    }
     try {
       choices.forEach(choice -> StampedChoices.plain(choice).requireAskedBy(policy));
     } catch (IllegalArgumentException e) {
@@ -103,29 +113,60 @@ final class ConsentDesk implements AutoCloseable {
     notBefore = System.nanoTime() + PACE.toNanos();
     List<Request> batch = new ArrayList<>();
     int room = StampedChoices.LARGEST_BATCH;
-    while (!waiting.isEmpty() && waiting.element().choices.size() <= room) {
+    while (!waiting.isEmpty() && waiting.element().choices.getChoicesCount() <= room) {
       Request next = waiting.remove();
-      if (next.call.isCancelled()) {
-        next.edition.completeExceptionally(Status.CANCELLED.asRuntimeException());
-      } else {
-        room -= next.choices.size();
+      if (stillStands(next)) {
+        room -= next.choices.getChoicesCount();
         batch.add(next);
       }
     }
     try {
-      long edition = batch.isEmpty() ? 0 : commit(batch);
-      batch.forEach(request -> request.edition.complete(edition));
+      if (!batch.isEmpty()) {
+        answer(batch, commit(batch));
+      }
     } catch (IOException | RuntimeException e) {
       batch.forEach(request -> request.edition.completeExceptionally(e));
     }
   }
 
-  private long commit(List<Request> batch) throws IOException {
+  /** It may have waited for long. */
+  private boolean stillStands(Request request) {
+    try {
+      if (request.call.isCancelled()) {
+        throw Status.CANCELLED.asRuntimeException();
+      }
+      Ledger ledger = consensus.local().orElseThrow(Consensus::notMember);
+      ledger.requireNotRevoked(request.certificate);
+      ledger.requireFresh(request.choices);
+      return true;
+    } catch (IOException | StatusRuntimeException e) {
+      request.edition.completeExceptionally(e);
+      return false;
+    }
+  }
+
+  private static void answer(List<Request> batch, Outcome outcome) {
+    int from = 0;
+    for (Request request : batch) {
+      Range<Integer> own = Range.closedOpen(from, from + request.choices.getChoicesCount());
+      request.edition.complete(
+          Edition.newBuilder()
+              .setNumber(outcome.getEdition())
+              .setStretch(outcome.getStretch())
+              .setOvertaken(Collections2.filter(outcome.getOvertakenList(), own::contains).size())
+              .setDoubted(Collections2.filter(outcome.getDoubtedList(), own::contains).size())
+              .build());
+      from = own.upperEndpoint();
+    }
+  }
+
+  private Outcome commit(List<Request> batch) throws IOException {
     Ledger.View view = consensus.local().orElseThrow(Consensus::notMember).view();
-    ChoiceBatch.Builder all = ChoiceBatch.newBuilder().setMillis(System.currentTimeMillis());
+    ChoiceBatch.Builder all = ChoiceBatch.newBuilder();
     List<AuditEvent> records = new ArrayList<>();
     for (Request request : batch) {
-      for (StampedChoice choice : request.choices) {
+      all.addCallers(request.certificate).setStamped(request.choices.getStamped());
+      for (StampedChoice choice : request.choices.getChoicesList()) {
         all.addChoices(choice);
         records.add(StampedChoices.event(choice, request.by, view.policy().version()));
       }
@@ -133,7 +174,7 @@ final class ConsentDesk implements AutoCloseable {
     for (List<AuditEvent> some : Lists.partition(records, RECORDS_AT_ONCE)) {
       audit.record(Directories.activeCells(view.directory()), some);
     }
-    return consensus.write(Ledger.command().setChoices(all)).getEdition();
+    return consensus.write(Ledger.command().setChoices(all));
   }
 
   @Override

@@ -1,10 +1,14 @@
 package dev.pmesh.control.root;
 
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.FenceTurns;
 import dev.pmesh.protocol.wire.FenceProgress;
+import dev.pmesh.protocol.wire.Position;
+import dev.pmesh.protocol.wire.Stretches;
 import io.grpc.Context;
+import io.grpc.Status;
 import java.io.IOException;
 
 /** Follows the fences of editions for all callers at once. */
@@ -12,7 +16,7 @@ final class ConsentFence {
   private final Consensus consensus;
   private final Survey survey;
   private final Channels channels;
-  private final FenceTurns turns = new FenceTurns();
+  private final FenceTurns.ByStretch turns = new FenceTurns.ByStretch();
   private volatile FenceProgress latest = FenceProgress.getDefaultInstance();
 
   ConsentFence(Consensus consensus, Survey survey, Channels channels) {
@@ -22,12 +26,22 @@ final class ConsentFence {
   }
 
   /** Returns once the edition is fenced, or after a second or two with whom it waits for. */
-  FenceProgress await(long edition) throws IOException {
+  FenceProgress await(Position position) throws IOException {
+    long edition = position.getEdition();
     Ledger ledger = consensus.having(edition);
+    Stretches history = ledger.view().stretches();
+    if (!Histories.contains(history, position)) {
+      // Fails if this root is left over from before a cold start, and the caller then tries
+      // another.
+      consensus.read();
+      throw Status.FAILED_PRECONDITION
+          .withDescription("the roots went back in time after they took the change")
+          .asRuntimeException();
+    }
     if (ledger.inForce().edition() < edition) {
       throw new IOException("the roots have no edition " + edition);
     }
-    return turns.await(edition, oldest -> watch(ledger, oldest))
+    return turns.of(history.getCurrent()).await(edition, oldest -> watch(ledger, oldest))
         ? FenceProgress.newBuilder().setFenced(true).build()
         : latest;
   }

@@ -4,8 +4,9 @@ import com.google.common.collect.Lists;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.Search;
-import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.Member;
@@ -14,23 +15,21 @@ import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.ChoiceBatch;
+import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.StampedChoice;
 import io.grpc.Context;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Gives roots that went back in time the members' choices that they lost, from the audit. */
 final class ConsentRecovery {
-  /** A choice is recorded before its commit, and by the clock of any root. */
-  private static final long SLACK_MILLIS = Duration.ofHours(1).toMillis();
 
   private final Consensus consensus;
   private final Credentials credentials;
   private long doneAfter = -1;
   private int found;
+  private List<Cell> doneWith = List.of();
 
   ConsentRecovery(Consensus consensus, Credentials credentials) {
     this.consensus = consensus;
@@ -51,17 +50,14 @@ final class ConsentRecovery {
         : (wanted && !used && ledger.history().hasHoles()))) {
       return List.of();
     }
+    List<Cell> cells = Directories.auditCells(ledger.view().directory());
     long restored = ledger.view().directory().getRestored();
-    if (doneAfter != restored) {
+    if (doneAfter != restored || !doneWith.equals(cells)) {
       // It may outlast the call, whose next attempt then finds it done.
       Context callers = Context.ROOT.attach();
       try {
-        List<StampedChoice> choices = recorded(ledger);
-        for (List<StampedChoice> some : Lists.partition(choices, StampedChoices.LARGEST_BATCH)) {
-          var batch = ChoiceBatch.newBuilder().addAllChoices(some).setRecovered(true);
-          consensus.write(Ledger.command().setChoices(batch));
-        }
-        found = choices.size();
+        found = replay(ledger, cells);
+        doneWith = cells;
         doneAfter = restored;
       } finally {
         Context.ROOT.detach(callers);
@@ -70,22 +66,50 @@ final class ConsentRecovery {
     return List.of("Members' choices taken again from the audit: " + found);
   }
 
-  private List<StampedChoice> recorded(Ledger ledger) throws IOException {
-    var commits =
-        ledger.history().versions().stream()
-            .takeWhile(
-                version -> ledger.inForce().consent().isUsed() || !History.followsAHole(version))
-            .mapToLong(version -> version.getInfo().getCommittedMillis())
-            .summaryStatistics();
-    long known = Math.max(commits.getMax(), ledger.consentMillis());
-    Instant from = Instant.ofEpochMilli(Math.max(commits.getMin(), known - SLACK_MILLIS));
-    List<Cell> cells = Directories.auditCells(ledger.view().directory());
+  /** Recovers the choices in cells that have turned up only after the resume. */
+  synchronized void readLateCells(Ledger ledger) throws IOException {
+    Directory directory = ledger.view().directory();
+    if (directory.getUnreadCellsCount() > 0) {
+      if (ledger.inForce().consent().isUsed()) {
+        replay(ledger, Directories.auditCells(directory));
+      }
+      commit(ChoiceBatch.newBuilder().addAllReadCells(directory.getUnreadCellsList()));
+    }
+  }
+
+  private int replay(Ledger ledger, List<Cell> cells) throws IOException {
+    List<StampedChoice> choices =
+        recorded(cells, ledger.consentHorizon(), ledger.inForce().choices());
+    for (List<StampedChoice> some : Lists.partition(choices, StampedChoices.LARGEST_BATCH)) {
+      commit(ChoiceBatch.newBuilder().addAllChoices(some));
+    }
+    return choices.size();
+  }
+
+  private void commit(ChoiceBatch.Builder batch) throws IOException {
+    consensus.write(Ledger.command().setChoices(batch.setRecovered(true)));
+  }
+
+  /** It reads records of any time, since those are dated by the clock of any root. */
+  private List<StampedChoice> recorded(List<Cell> cells, long horizon, Choices known)
+      throws IOException {
     List<StampedChoice> choices = new ArrayList<>();
     try (var audit = new AuditReader(credentials, () -> cells)) {
       Completeness answer =
           audit.search(
-              Search.ALL.kind(AuditEvent.Kind.CONSENT).from(from),
-              found -> choices.add(StampedChoices.of(found.event())));
+              Search.ALL.kind(AuditEvent.Kind.CONSENT),
+              found -> {
+                StampedChoice choice = StampedChoices.of(found.event());
+                // Of the older ones only a grant can have been committed since, as in a long
+                // import.
+                if (choice.getStamp() > horizon
+                    || (StampedChoices.isGrant(choice)
+                        && known.of(choice.getMember(), choice.getPurpose()).orElse(null)
+                            != Choice.Action.GRANT)) {
+                  choices.add(choice);
+                }
+                return true;
+              });
       for (Cell cell : cells) {
         // Each record is on two wardens of its cell.
         if (cell.wardens().stream()
@@ -97,8 +121,7 @@ final class ConsentRecovery {
         }
       }
     }
-    long horizon = ledger.consentHorizon();
-    choices.removeIf(choice -> choice.getStamp() <= horizon);
+
     choices.sort(StampedChoices.ORDER);
     return choices;
   }

@@ -1,9 +1,15 @@
 package dev.pmesh.control.root;
 
 import com.google.protobuf.Empty;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Age;
+import dev.pmesh.protocol.wire.Ages;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentsGrpc;
 import dev.pmesh.protocol.wire.Edition;
@@ -16,6 +22,7 @@ import java.time.Duration;
 
 /** Members' choices, as any root serves them. {@link Access} has checked the caller's role. */
 final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
+  private final Consensus consensus;
   private final SharedRead reads;
   private final ConsentDesk desk;
   private final ConsentFence fence;
@@ -23,6 +30,7 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
 
   ConsentService(Consensus consensus, ConsentDesk desk, ConsentFence fence, MemberReports reports) {
     this.reads = new SharedRead(consensus::read, Duration.ofMillis(50));
+    this.consensus = consensus;
     this.desk = desk;
     this.fence = fence;
     this.reports = reports;
@@ -30,18 +38,34 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
 
   @Override
   public void stamp(Empty request, StreamObserver<Edition> out) {
-    Replies.one(out, () -> edition(reads.get().inForce().edition()));
+    Replies.one(out, () -> stamp(reads.get()));
+  }
+
+  private static Edition stamp(Ledger ledger) {
+    synchronized (ledger) {
+      if (ledger.view().suspended()) {
+        throw Seeds.suspended();
+      }
+      return Edition.newBuilder()
+          .setNumber(ledger.inForce().edition())
+          .setStretches(ledger.view().stretches())
+          .build();
+    }
+  }
+
+  @Override
+  public void before(Age age, StreamObserver<Ages> out) {
+    Replies.one(out, () -> consensus.olderThan(age, Access.caller().role() != Role.CONTROL));
   }
 
   @Override
   public void change(ChoiceBatch batch, StreamObserver<Edition> out) {
-    Replies.one(
-        out, () -> edition(desk.change(batch.getChoicesList(), Access.caller().toString())));
+    Replies.one(out, () -> desk.change(batch, Access.caller().toString()));
   }
 
   @Override
   public void fence(Edition edition, StreamObserver<FenceProgress> out) {
-    Replies.one(out, () -> fence.await(edition.getNumber()));
+    Replies.one(out, () -> fence.await(Histories.at(edition.getStretch(), edition.getNumber())));
   }
 
   @Override
@@ -52,9 +76,5 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
   @Override
   public void inForce(Empty request, StreamObserver<PolicyUpdate> out) {
     Replies.one(out, () -> PolicyShelf.pack(reads.get().inForce()));
-  }
-
-  private static Edition edition(long number) {
-    return Edition.newBuilder().setNumber(number).build();
   }
 }

@@ -9,6 +9,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Root;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.internal.link.Revoked;
+import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Roster;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +40,8 @@ final class Granting {
     return clear;
   }
 
-  long witnessed() {
-    return root.witnessed();
+  Position stray() {
+    return root.stray();
   }
 
   long witnessedRevision() {
@@ -102,11 +103,11 @@ final class Granting {
           "No leases are given, since {} (the roots have version {}, and holders have had {})",
           Seeds.suspended().getStatus().getDescription(),
           inForce.edition(),
-          root.witnessed());
+          root.stray().getEdition());
     }
     published = view;
     Revoked.obey(view.directory().getRevoked());
-    if (view.suspended()) {
+    if (!view.grants()) {
       serving = false;
       root.suspend(view.lineage(), view.directory());
     } else {

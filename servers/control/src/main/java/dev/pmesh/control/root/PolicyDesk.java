@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Validates policy changes, and commits those that have the approvals they need. */
 final class PolicyDesk {
@@ -50,8 +51,12 @@ final class PolicyDesk {
   private final PreviewRoom previews = new PreviewRoom();
 
   PolicyDesk(
-      Consensus consensus, PolicyCompiler compiler, CopyDesk copies, Credentials credentials) {
-    this.recovery = new ConsentRecovery(consensus, credentials);
+      Consensus consensus,
+      PolicyCompiler compiler,
+      CopyDesk copies,
+      ConsentRecovery recovery,
+      Credentials credentials) {
+    this.recovery = recovery;
     this.copies = copies;
     this.credentials = credentials;
     this.compiler = compiler;
@@ -77,6 +82,8 @@ final class PolicyDesk {
     var gzipped = CompletableFuture.supplyAsync(() -> History.gzip(request.getChange().getYaml()));
     Proposal proposal = Proposal.of(request.getChange(), view.policy(), ledger.history(), compiler);
     String digest = proposal.digest();
+    // Before they are relied on, so that the ledger sees any that a revocation drops meanwhile.
+    List<Waiver> waivers = ledger.waivers(digest);
     List<String> approvers = ledger.approvers(digest);
     // A restore may have lost names, and enrolment has to wait for the resume.
     if (!view.suspended()) {
@@ -97,6 +104,7 @@ final class PolicyDesk {
             .setGzippedYaml(
                 request.getChange().hasYaml() ? gzipped.join() : History.gzip(proposal.yaml()))
             .setGrowsSources(proposal.growsSources())
+            .setDigest(digest)
             .setResume(request.getResume());
     version
         .getInfoBuilder()
@@ -105,7 +113,8 @@ final class PolicyDesk {
         .setAuthor(admin)
         .setComment(request.getComment())
         .addAllApprovedBy(approvers)
-        .addAllWaivers(ledger.waivers(digest));
+        .addAllWaivers(
+            Stream.concat(waivers.stream(), ledger.waivers(digest).stream()).distinct().toList());
     List<String> recovered = recovery.recover(ledger, next);
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));

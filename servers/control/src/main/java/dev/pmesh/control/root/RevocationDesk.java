@@ -1,14 +1,17 @@
 package dev.pmesh.control.root;
 
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Memory;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.DiskCount;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RevokeProgress;
 import dev.pmesh.protocol.wire.RevokeRequest;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -39,6 +42,21 @@ record RevocationDesk(Consensus consensus, Survey survey, Channels channels) {
         .sorted()
         .forEach(progress::addStores);
     return progress.build();
+  }
+
+  /**
+   * Takes back from a store what the roots have lost. A stolen store's key must not shut everybody
+   * out, so its bare word counts only while the roots are suspended.
+   */
+  static void recall(Revocations shown, Consensus consensus, Credentials own) throws IOException {
+    Ledger.View view = consensus.local().orElseThrow(Consensus::notMember).view();
+    Revocations believed =
+        view.suspended()
+            ? shown
+            : RevocationLists.proved(shown, List.of(own.trustManager().getAcceptedIssuers()));
+    if (!RevocationLists.covers(view.directory().getRevoked(), believed)) {
+      consensus.write(Memory.recalling(believed));
+    }
   }
 
   /** Records what a store obeys, and gives what it lacks. */

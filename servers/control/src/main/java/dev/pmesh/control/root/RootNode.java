@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.NodeConfig;
 import dev.pmesh.control.ledger.Ledger;
-import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.RootDisk.Remains;
@@ -19,10 +18,10 @@ import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.FirstUse;
-import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.GrantorStatus;
@@ -38,8 +37,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -54,7 +51,6 @@ public final class RootNode implements Closeable {
 
   private static final Duration SETTLED = Duration.ofSeconds(2);
   private static final Duration JUST_FOUNDED = Duration.ofSeconds(15);
-  private static final Duration ROLLBACK_WATCH = Duration.ofMinutes(5);
 
   private final NodeConfig config;
   private final Channels channels;
@@ -71,11 +67,12 @@ public final class RootNode implements Closeable {
   private final Thread thread = new Thread(this::run, "pmesh-root");
   private final Consensus consensus;
   private final Pulse pulse;
+  private final WitnessService witness;
   private final CopyDesk copies;
   private final PolicyDesk desk;
   private final ConsentDesk choices;
   private final MemberReports members;
-  private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
+  private final Losses losses;
   private LeaderWatch leaderWatch;
   private long seatedAt;
   private boolean firstUse;
@@ -86,7 +83,11 @@ public final class RootNode implements Closeable {
 
   /** Reads the disk. {@code onReplaced} is called if another process takes this root's seat. */
   public RootNode(
-      NodeConfig config, Credentials credentials, Channels channels, Runnable onReplaced)
+      NodeConfig config,
+      Credentials credentials,
+      Channels channels,
+      KeptRevocations revocations,
+      Runnable onReplaced)
       throws IOException {
     this.config = config;
     this.channels = channels;
@@ -103,7 +104,11 @@ public final class RootNode implements Closeable {
     consensus = new Consensus(() -> current, channels);
     pulse = new Pulse(() -> current, consensus);
     copies = new CopyDesk(consensus, new RollCall(consensus, credentials));
-    desk = new PolicyDesk(consensus, compiler, copies, credentials);
+    ConsentRecovery recovery = new ConsentRecovery(consensus, credentials);
+    revocations.add(backup.state().getDirectory().getRevoked());
+    losses = new Losses(consensus, granting, recovery, revocations::all, config.longestTerm());
+    witness = new WitnessService(consensus, credentials, config.longestTerm());
+    desk = new PolicyDesk(consensus, compiler, copies, recovery, credentials);
     choices = new ConsentDesk(consensus, credentials);
     members = new MemberReports(consensus, credentials);
   }
@@ -127,7 +132,7 @@ public final class RootNode implements Closeable {
         new AdminService(consensus, desk, copies, roots, channels),
         new ConsentService(
             consensus, choices, new ConsentFence(consensus, survey, channels), members),
-        new WitnessService(consensus, config.longestTerm()),
+        witness,
         new RegistryService(consensus::registry));
   }
 
@@ -245,7 +250,7 @@ public final class RootNode implements Closeable {
     if (leaderWatch.isStuck(report(), peers.reports(), System.nanoTime())) {
       throw new IOException("the roots that answer cannot elect a leader");
     }
-    checkForRollback();
+    current.ledger().ifPresent(losses::look);
     current.ledger().ifPresent(rehearsal::consider);
     List<RootReport> others = peers.reports();
     if (grows(others)) {
@@ -324,39 +329,6 @@ public final class RootNode implements Closeable {
             .allMatch(other -> other.getSeat().getName().compareTo(config.name()) > 0)) {
       replica.standForElection();
     }
-  }
-
-  /**
-   * If most disks were put back to an earlier time, no root can tell, but a holder that outlived
-   * them can. Only a cold start can bring that about, so holders are believed just after one. A
-   * later directory alone costs nothing to believe.
-   */
-  private void checkForRollback() {
-    long revision = granting.witnessedRevision();
-    long version = granting.witnessed();
-    boolean later = current.ledger().filter(own -> own.inForce().edition() < version).isPresent();
-    Ledger.View view = current.ledger().map(Ledger::view).orElse(null);
-    if (view == null || view.suspended() || !rollbackCheck.isDone()) {
-      return;
-    }
-    if (later && current.foundedWithin(ROLLBACK_WATCH)) {
-      submit(Suspension.below(version, 0, config.longestTerm()));
-    } else if (view.isOutbid(revision, later)) {
-      submit(Ledger.command().setWitnessedRevision(revision));
-    }
-  }
-
-  /** Not on this thread: with no leader it takes seconds, in which a cold start would wait. */
-  private void submit(Command.Builder witnessed) {
-    rollbackCheck =
-        CompletableFuture.runAsync(
-            () -> {
-              try {
-                consensus.write(witnessed);
-              } catch (IOException e) {
-                LOG.info("Cannot yet tell whether holders are ahead: {}", e.getMessage());
-              }
-            });
   }
 
   private void askAdmission(Seat leader) {

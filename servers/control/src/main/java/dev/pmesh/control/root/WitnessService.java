@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.DiskCount;
 import dev.pmesh.protocol.wire.RecordedCount;
 import dev.pmesh.protocol.wire.RegistryReply;
@@ -26,9 +27,11 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessService.class);
 
   private final Consensus consensus;
+  private final Credentials credentials;
   private final Duration longestTerm;
 
-  WitnessService(Consensus consensus, Duration longestTerm) {
+  WitnessService(Consensus consensus, Credentials credentials, Duration longestTerm) {
+    this.credentials = credentials;
     this.consensus = consensus;
     this.longestTerm = longestTerm;
   }
@@ -38,6 +41,7 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
     Replies.one(
         out,
         () -> {
+          RevocationDesk.recall(disk.getRevoked(), consensus, credentials);
           RecordedCount.Builder reply = compare(disk).toBuilder();
           RevocationDesk.hear(disk, consensus).ifPresent(reply::setRevoked);
           return reply.build();

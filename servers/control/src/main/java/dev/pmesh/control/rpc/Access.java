@@ -51,6 +51,7 @@ public final class Access implements ServerInterceptor {
           entry("Consensus/Submit", Set.of(CONTROL)),
           entry("Node/Describe", READERS),
           entry("Consents/Stamp", Set.of(ADMIN, SERVICE)),
+          entry("Consents/Before", EnumSet.of(ADMIN, SERVICE, CONTROL)),
           entry("Consents/Change", Set.of(ADMIN, SERVICE)),
           entry("Consents/Fence", Set.of(ADMIN, SERVICE)),
           entry("Consents/InForce", Set.of(ADMIN)),

@@ -4,8 +4,10 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Memory;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RootState;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -24,11 +26,14 @@ final class Registrar {
   private long registeredAfter = -1;
 
   /** {@code roots} commits a command or throws. Each control plane has a file of its own. */
-  Registrar(Cell cell, Path dir, long lineage, Consumer<Command> roots) {
+  Registrar(Cell cell, Path dir, long lineage, Revocations revoked, Consumer<Command> roots) {
     this.cell = cell;
     this.file = new Keepsake(dir, "cells", lineage);
     this.roots = roots;
-    remembered = file.read().getDirectory();
+    Directory kept = file.read().getDirectory();
+    // A revocation also binds a control plane that is founded anew.
+    remembered =
+        kept.toBuilder().setRevoked(RevocationLists.union(kept.getRevoked(), revoked)).build();
   }
 
   /** Call it with each new directory, and again if it throws. */

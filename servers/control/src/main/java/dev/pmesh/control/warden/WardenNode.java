@@ -3,7 +3,6 @@ package dev.pmesh.control.warden;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.NodeConfig;
-import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
@@ -23,10 +22,12 @@ import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryGrpc;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
+import dev.pmesh.protocol.wire.Revocations;
 import io.grpc.Context;
 import java.io.Closeable;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +58,8 @@ public final class WardenNode implements Closeable {
 
   private final Cell cell;
   private final Path dir;
-  private final Duration longestTerm;
+  private final Revocations revoked;
+  private final Semaphore editions = new Semaphore(0);
   private final List<Member> configuredRoots;
   private final LeaseThread thread = new LeaseThread();
   private final Warden warden =
@@ -75,10 +78,16 @@ public final class WardenNode implements Closeable {
   private final Context.CancellableContext calls = Context.ROOT.withCancellation();
   private volatile boolean running = true;
 
-  public WardenNode(Cell cell, NodeConfig config, Credentials credentials, Channels channels) {
+  public WardenNode(
+      Cell cell,
+      NodeConfig config,
+      Credentials credentials,
+      Channels channels,
+      Revocations revoked) {
+    this.revoked = revoked;
     this.cell = cell;
     this.dir = config.dir();
-    this.longestTerm = config.longestTerm();
+
     this.configuredRoots = config.roots();
     this.origin =
         new LeaseLine.Origin(
@@ -91,7 +100,7 @@ public final class WardenNode implements Closeable {
 
   public void start() {
     // Until it knows whose warden it is, and so what its disk has seen.
-    thread.execute(() -> warden.handDownFrom(Long.MAX_VALUE));
+    thread.execute(() -> warden.awaitDisk(editions::release));
     thread.execute(() -> configuredRoots.forEach(this::followRoster));
     thread.repeat(() -> REVIEW, () -> running, () -> knownRoots().forEach(this::followRoster));
     spawn("pmesh-register", this::register);
@@ -215,25 +224,19 @@ public final class WardenNode implements Closeable {
     }
     long lineage = thread.ask(warden.holder()::lineage);
     wills.watch(lineage);
-    HighestVersion highest = new HighestVersion(dir, lineage, directory());
-    long before = highest.version();
-    thread.execute(() -> warden.handDownFrom(before));
-    boolean told = before == 0;
+    KeptPosition kept = new KeptPosition(dir, lineage);
+    Position before = kept.position();
+    thread.execute(() -> warden.remember(before));
+    long saved = 0;
     while (running) {
-      try {
-        long version = warden.version();
-        if (version > highest.version()) {
-          Wills.lookNow();
-        }
-        highest.note(version, directory());
-        if (!told) {
-          submit(Suspension.below(before, highest.restored(), longestTerm).build());
-          told = true;
-        }
-      } catch (RuntimeException e) {
-        LOG.info("Cannot yet tell whether the roots have version {}: {}", before, e.getMessage());
+      Position held = warden.holder().position();
+      if (held.getEdition() > saved) {
+        Wills.lookNow();
+        kept.note(held, directory().getStretches());
+        saved = held.getEdition();
+        thread.execute(() -> warden.saved(held.getEdition()));
       }
-      Uninterruptibles.sleepUninterruptibly(REDIAL);
+      var unused = Uninterruptibles.tryAcquireUninterruptibly(editions, REDIAL);
     }
   }
 
@@ -246,7 +249,8 @@ public final class WardenNode implements Closeable {
         if (known.getRevision() > reconciled) {
           if (registrar == null) {
             registrar =
-                new Registrar(cell, dir, thread.ask(warden.holder()::lineage), this::submit);
+                new Registrar(
+                    cell, dir, thread.ask(warden.holder()::lineage), revoked, this::submit);
           }
           registrar.reconcile(known);
           reconciled = known.getRevision();

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentState;
+import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.StampedChoice;
+import dev.pmesh.protocol.wire.Stretches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,13 +21,21 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BallotsTest {
-  private Ballots ballots = new Ballots(ConsentState.getDefaultInstance(), Policy.EMPTY);
+  private static final Policy POLICY =
+      Policy.EMPTY.next("{purposes: [ads], categories: {}, destinations: {}}");
 
-  private void cast(List<StampedChoice> choices) {
-    ballots.cast(ChoiceBatch.newBuilder().addAllChoices(choices).build(), false);
+  private Ballots ballots = new Ballots(ConsentState.newBuilder().setEdition(5).build(), POLICY);
+
+  private Outcome cast(List<StampedChoice> choices) {
+    Outcome outcome =
+        ballots.cast(
+            ChoiceBatch.newBuilder().addAllChoices(choices).build(),
+            Stretches.getDefaultInstance(),
+            false);
     RootState.Builder state = RootState.newBuilder();
     ballots.save(state);
-    ballots = new Ballots(state.getConsent(), Policy.EMPTY);
+    ballots = new Ballots(state.getConsent(), POLICY);
+    return outcome;
   }
 
   @Test
@@ -51,7 +62,21 @@ class BallotsTest {
             .isEqualTo(inOrder.of(i / 8, asked));
       }
     }
-    assertThat(ballots.inForce().edition()).isEqualTo(400);
+    assertThat(ballots.inForce().edition()).isEqualTo(405);
+  }
+
+  @Test
+  void aWithdrawalThatWasStampedBeforeAResumeIsStampedAgain() {
+    Stretches resumed = Stretches.newBuilder().setResumed(5).build();
+    ChoiceBatch.Builder batch =
+        ChoiceBatch.newBuilder()
+            .setStamped(Histories.at(0, 4))
+            .addChoices(StampedChoices.of(Choice.withdraw("7", "ads"), 4));
+    assertThatThrownBy(() -> ballots.cast(batch.build(), resumed, false))
+        .hasMessageContaining("new stamp");
+    batch.getChoicesBuilder(0).setStamp(5);
+    ballots.cast(batch.build(), resumed, false);
+    assertThat(ballots.inForce().choices().of(7, "ads")).contains(Choice.Action.WITHDRAW);
   }
 
   @Test
@@ -61,8 +86,13 @@ class BallotsTest {
             .mapToObj(id -> StampedChoices.of(Choice.withdraw("" + id, "ads"), 2))
             .toList());
 
-    assertThatThrownBy(() -> cast(List.of(StampedChoices.of(Choice.grant("7", "ads"), 1))))
-        .hasMessageContaining("too old");
+    Outcome late =
+        cast(
+            List.of(
+                StampedChoices.of(Choice.grant("70000", "ads"), 1),
+                StampedChoices.of(Choice.grant("7", "ads"), 1)));
+    assertThat(late.getDoubtedList()).containsExactly(1);
+    assertThat(ballots.inForce().choices().of(70_000, "ads")).contains(Choice.Action.GRANT);
     cast(List.of(StampedChoices.of(Choice.grant("8", "ads"), 3)));
     assertThat(ballots.inForce().choices().of(7, "ads")).contains(Choice.Action.WITHDRAW);
     assertThat(ballots.inForce().choices().of(8, "ads")).contains(Choice.Action.GRANT);

@@ -9,6 +9,7 @@ import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.Revocation;
@@ -53,6 +54,52 @@ class LedgerTest {
       assertThat(root.apply(thiefs).getMessage()).contains("is revoked");
       assertThat(root.apply(thiefs.toBuilder().setCaller(1).build()).getCode()).isZero();
     }
+  }
+
+  @Test
+  void noVersionRestsOnAnApprovalThatARevocationHasDropped() {
+    Revocations stolen =
+        Revocations.newBuilder()
+            .addCertificates(RevocationLists.entry(new X500Principal("CN=ca"), BigInteger.TEN))
+            .build();
+    Command approve =
+        Ledger.command()
+            .setApproval(Approval.newBuilder().setDigest("d").setOwner("privacy"))
+            .build();
+    Policy first = Policy.EMPTY.next("{purposes: [ads], categories: {}, destinations: {}}");
+    Command.Builder commit = Ledger.command();
+    commit
+        .getVersionBuilder()
+        .setDelta(ByteString.copyFrom(first.deltaFrom(Policy.EMPTY)))
+        .setDigest("d")
+        .getInfoBuilder()
+        .addApprovedBy("privacy");
+    for (Command.Builder revoke :
+        List.of(
+            Ledger.command().setRevoke(RevokeRequest.newBuilder().setAdded(stolen)),
+            Memory.recalling(stolen))) {
+      Ledger ledger = new Ledger(NEW);
+      ledger.apply(approve);
+      ledger.apply(revoke.build());
+      assertThat(ledger.apply(commit.build()).getMessage()).contains("has dropped");
+      ledger.apply(approve);
+      ledger.apply(revoke.build());
+      assertThat(ledger.apply(commit.build()).getCommit().getVersion()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aBackupWithLaterChoicesOrCellsOutranksADiskWithItsPolicy() throws IOException {
+    RootState stale = StateFile.read(SAMPLES.resolve("backup"));
+    RootState.Builder chosen = stale.toBuilder();
+    chosen.getConsentBuilder().setEdition(Seeds.edition(stale) + 1);
+    RootState.Builder grown = stale.toBuilder();
+    grown.getDirectoryBuilder().setRevision(stale.getDirectory().getRevision() + 1);
+    var disk = RootDisk.Remains.ofLog(stale, 1, 1);
+    for (RootState backup : List.of(chosen.build(), grown.build())) {
+      assertThat(disk.orNewer(RootDisk.Remains.ofBackup(backup)).state()).isEqualTo(backup);
+    }
+    assertThat(disk.orNewer(RootDisk.Remains.ofBackup(stale))).isEqualTo(disk);
   }
 
   @Test

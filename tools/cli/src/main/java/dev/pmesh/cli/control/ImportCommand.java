@@ -1,14 +1,21 @@
 package dev.pmesh.cli.control;
 
+import dev.pmesh.cli.Invocation;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.ConsentClient;
+import dev.pmesh.protocol.admin.Outset;
 import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.wire.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +26,8 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = {
       "Make the choices in a CSV file, in its order. Returns once every enforcer obeys them.",
-      "The whole file is checked first. If the import is cut short, run it again."
+      "The whole file is checked first. If the import is cut short, run it again.",
+      "A grant is left out if its member has withdrawn since the first of those runs began."
     })
 public final class ImportCommand extends AdminCommand {
   @Parameters(
@@ -36,34 +44,78 @@ public final class ImportCommand extends AdminCommand {
 
   @Mixin private MemberIds ids;
 
-  private final List<Choice> pending = new ArrayList<>();
+  private Choices lastWords = Choices.NONE;
+  private long total;
   private long done;
+  private long leftOut;
   private long edition;
 
   @Override
   int run(AdminClient admin) throws IOException {
-    ChoicesFile choices = new ChoicesFile(file, separator, admin.policy(), ids);
-    long total = choices.read(checked -> {});
+    Outset began = Invocation.outset();
     ConsentClient consent = admin.consent();
-    choices.read(
-        choice -> {
-          pending.add(choice);
-          if (pending.size() == StampedChoices.LARGEST_BATCH) {
-            commit(consent, total);
-          }
-        });
-    commit(consent, total);
+    Position position = consent.position(began);
+    Policy policy = consent.inForce();
+    ChoicesFile choices = new ChoicesFile(file, separator, policy, ids);
+    total = inBatches(choices, all -> true, some -> lastWords = lastWords.with(some));
+    var unfinished = new UnfinishedImport(admin.patientRegistry(), file);
+    Outset outset = Outset.at(unfinished.begin(position));
+    // These go first, while the roots still remember who has withdrawn since.
+    Predicate<Choice> lifts =
+        choice ->
+            choice.action() == Choice.Action.GRANT
+                && StampedChoices.isRefused(policy.choices(), choice);
+    for (Predicate<Choice> part : List.of(lifts, lifts.negate())) {
+      inBatches(choices, part, some -> commit(consent, some, outset));
+    }
     consent.fence(edition, new FenceNotes(output, "the choices"));
-    output.result(Map.of("imported", done), "Choices imported and fenced: " + done);
+    unfinished.end();
+    if (leftOut > 0) {
+      output.note(
+          "Grants left out, as their members may have withdrawn since the import began: "
+              + leftOut);
+    }
+    long imported = done - leftOut;
+    output.result(
+        Map.of("imported", imported, "leftOut", leftOut),
+        "Choices imported and fenced: " + imported);
     return OK;
   }
 
-  private void commit(ConsentClient consent, long total) {
+  /** Gives the number of all choices in the file. */
+  private static long inBatches(
+      ChoicesFile choices, Predicate<Choice> wanted, Consumer<List<Choice>> out)
+      throws IOException {
+    List<Choice> pending = new ArrayList<>();
+    long all =
+        choices.read(
+            choice -> {
+              if (wanted.test(choice)) {
+                pending.add(choice);
+              }
+              if (pending.size() == StampedChoices.LARGEST_BATCH) {
+                out.accept(pending);
+                pending.clear();
+              }
+            });
     if (!pending.isEmpty()) {
-      edition = consent.commit(pending);
-      done += pending.size();
-      pending.clear();
-      output.progress(done, Math.max(done, total));
+      out.accept(pending);
     }
+    return all;
+  }
+
+  private void commit(ConsentClient consent, List<Choice> rows, Outset outset) {
+    List<Choice> standing = rows.stream().filter(this::isLastWord).toList();
+    if (!standing.isEmpty()) {
+      ConsentClient.Committed committed = consent.offer(standing, outset);
+      edition = committed.edition();
+      leftOut += committed.leftOut();
+    }
+    done += rows.size();
+    output.progress(done, Math.max(done, total));
+  }
+
+  private boolean isLastWord(Choice choice) {
+    return StampedChoices.isRefused(lastWords, choice) != (choice.action() == Choice.Action.GRANT);
   }
 }

@@ -137,6 +137,9 @@ public final class DiskWitness {
         .setLineage(count.lineage())
         .setRestored(count.restored());
     Obedience store = obedience;
+    if (store != null) {
+      store.unheard().ifPresent(request::setRevoked);
+    }
     try {
       RecordedCount answer =
           Objects.requireNonNull(roots)

@@ -7,6 +7,7 @@ import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.wire.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -50,6 +51,11 @@ public final class Obedience {
   /** The digest of the last that were heard and are in force. */
   long obeyed() {
     return obeyed;
+  }
+
+  /** Its own revocations, if the roots may lack some. */
+  Optional<Revocations> unheard() {
+    return Optional.of(kept.all()).filter(own -> !RevocationLists.covers(heard, own));
   }
 
   void hear(Revocations all) {

@@ -18,8 +18,13 @@ public final class ColdStart {
           .thenComparingLong(DiskPosition::getTerm)
           .thenComparingLong(DiskPosition::getIndex);
 
+  private static final Comparator<DiskPosition> CONTENTS =
+      Comparator.comparingLong(DiskPosition::getVersion)
+          .thenComparingLong(DiskPosition::getEdition)
+          .thenComparingLong(DiskPosition::getRevision);
+
   private static final Comparator<DiskPosition> BACKUPS =
-      Comparator.comparingLong(DiskPosition::getEpoch).thenComparingLong(DiskPosition::getVersion);
+      Comparator.comparingLong(DiskPosition::getEpoch).thenComparing(CONTENTS);
 
   private ColdStart() {}
 
@@ -58,7 +63,7 @@ public final class ColdStart {
     boolean comparable = backup.getLineage() == log.getLineage() || isBlank(log);
     return backup.getVersion() > 0
         && (backup.getEpoch() > log.getEpoch()
-            || (comparable && backup.getVersion() > log.getVersion()));
+            || (comparable && CONTENTS.compare(backup, log) > 0));
   }
 
   /** So many logs that each commit is on two of them. */

@@ -9,6 +9,8 @@ import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.LeaseRequest.Fetch;
 import dev.pmesh.protocol.wire.PolicyUpdate;
+import dev.pmesh.protocol.wire.Position;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * The granting side of a lease. {@link Root} and {@link Warden} differ only in where their right to
@@ -33,6 +36,8 @@ public abstract class Grantor {
     private long held;
     private long drained;
     private long askedAt;
+    private Position position = Position.getDefaultInstance();
+    private Position below = position;
 
     private Session(String name, Consumer<LeaseNotice> out, Clerk.Client client) {
       this.name = name;
@@ -46,8 +51,9 @@ public abstract class Grantor {
   private final PolicyShelf shelf = new PolicyShelf();
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> shortChanged = new LinkedHashSet<>();
+  private final Set<Session> witnesses = new LinkedHashSet<>();
   private volatile long version;
-  private volatile long witnessed;
+  private volatile Position stray = Position.getDefaultInstance();
   private volatile long witnessedRevision;
   private volatile Directory directory = Directory.getDefaultInstance();
 
@@ -59,6 +65,9 @@ public abstract class Grantor {
   abstract Grant.Builder offer();
 
   abstract long lineage();
+
+  /** With {@link #version}: its position. */
+  abstract long stretch();
 
   /** Called whenever {@link #clear} may have risen. */
   abstract void progress();
@@ -77,23 +86,38 @@ public abstract class Grantor {
   public final void close(Session session) {
     sessions.remove(session);
     shortChanged.remove(session);
+    if (witnesses.remove(session)) {
+      findStray();
+    }
   }
 
   public final void receive(Session session, LeaseRequest request) {
     session.holder = request.getHolder();
     session.held = request.getHeld();
-    session.drained = request.getDrained();
-    if (request.getLineage() == lineage()) {
-      witnessed = Math.max(witnessed, request.getWitnessed());
+    boolean ours = request.getLineage() == lineage();
+    if (ours && request.hasStretch()) {
+      session.position = Histories.at(request.getStretch(), request.getHeld());
+      session.below = request.getStray();
+      if (witnesses.contains(session) || isStray(session.position) || isStray(session.below)) {
+        witnesses.add(session);
+        findStray();
+      }
+    }
+    // Rule 9: what a holder says of another history's editions says nothing of this one's.
+    boolean credible = ours && !isStray(session.position);
+    session.drained = credible ? request.getDrained() : 0;
+    if (ours) {
       long revision = Math.max(request.getDirectoryRevision(), request.getWitnessedRevision());
       witnessedRevision = Math.max(witnessedRevision, revision);
+    }
+    if (credible || (ours && request.getRelease())) {
       note(session.client, request);
     }
     if (request.getRelease()) {
       book.release(session.holder);
       close(session);
     } else {
-      book.raise(session.holder, request.getDrained());
+      book.raise(session.holder, session.drained);
       answer(session, request);
     }
     progress();
@@ -116,14 +140,17 @@ public abstract class Grantor {
     return Math.min(version(), book.lowestFloor(clock.getAsLong()));
   }
 
-  /** The newest version that any holder has had. May be read from any thread. */
-  public final long witnessed() {
-    return witnessed;
+  /**
+   * The highest position among its holders and theirs that its directory does not account for, or
+   * else edition zero. May be read from any thread.
+   */
+  public final Position stray() {
+    return stray;
   }
 
   /**
-   * The newest directory that any holder has had. May be read from any thread, and {@link
-   * #witnessed} then covers that holder too.
+   * The newest directory that any holder has had. May be read from any thread, and {@link #stray}
+   * then covers that holder too.
    */
   public final long witnessedRevision() {
     return witnessedRevision;
@@ -179,6 +206,7 @@ public abstract class Grantor {
   final void announce(Directory newer) {
     if (newer.getRevision() > directory.getRevision()) {
       directory = newer;
+      findStray();
       broadcast(notice().setDirectory(newer).build());
     }
   }
@@ -193,6 +221,20 @@ public abstract class Grantor {
         session.out.accept(notice().setGrant(grant(session)).build());
       }
     }
+  }
+
+  final boolean isStray(Position position) {
+    return !Histories.accountsFor(directory.getStretches(), position);
+  }
+
+  private void findStray() {
+    witnesses.removeIf(session -> !isStray(session.position) && !isStray(session.below));
+    stray =
+        witnesses.stream()
+            .flatMap(session -> Stream.of(session.position, session.below))
+            .filter(this::isStray)
+            .max(Comparator.comparingLong(Position::getEdition))
+            .orElseGet(Position::getDefaultInstance);
   }
 
   private void answer(Session session, LeaseRequest request) {
@@ -213,12 +255,18 @@ public abstract class Grantor {
   }
 
   private LeaseNotice.Builder update(LeaseNotice.Builder notice, PolicyUpdate update) {
-    return notice.setUpdate(update).setNeedsRevision(directory.getRevokedAt());
+    return notice
+        .setUpdate(update)
+        .setStretch(stretch())
+        .setNeedsRevision(directory.getRevokedAt());
   }
 
   private Grant grant(Session session) {
     Grant.Builder grant =
         offer().setHolder(session.holder).setSentNanos(session.askedAt).setFloor(version());
+    if (isStray(session.position)) {
+      grant.clearDurationNanos();
+    }
     if (grant.getDurationNanos() > 0) {
       long expiry = clock.getAsLong() + grant.getDurationNanos();
       // Another grantor may have taken the holder further, and it reports a version only once.

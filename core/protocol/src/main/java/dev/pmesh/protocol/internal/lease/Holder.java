@@ -7,6 +7,8 @@ import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.LeaseRequest.Fetch;
 import dev.pmesh.protocol.wire.PolicyUpdate;
+import dev.pmesh.protocol.wire.Position;
+import dev.pmesh.protocol.wire.Stretches;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +53,8 @@ public final class Holder {
   private Directory directory = Directory.getDefaultInstance();
   private long lineage;
   private long drained;
-  private long witnessed;
+  private volatile Position position = Position.getDefaultInstance();
+  private Position stray = position;
   private long witnessedRevision;
   private long nextFetch;
   private long longestSpan;
@@ -113,7 +116,7 @@ public final class Holder {
     }
     // An edition may stand for a revocation, which is in the directory.
     boolean ready = notice.hasUpdate() && directory.getRevision() >= notice.getNeedsRevision();
-    if (!ready || !install(notice.getUpdate())) {
+    if (!ready || !install(notice.getUpdate(), notice.getStretch())) {
       extend();
     }
     if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.edition()) {
@@ -157,6 +160,11 @@ public final class Holder {
     return policy;
   }
 
+  /** That of the policy which the user has, or is just being given. May be read from any thread. */
+  public Position position() {
+    return position;
+  }
+
   public Directory directory() {
     return directory;
   }
@@ -170,9 +178,9 @@ public final class Holder {
     return holdings.remaining(version, clock.getAsLong());
   }
 
-  /** Passes up a version and a directory's revision that some holder further down has. */
-  void witness(long version, long revision) {
-    witnessed = version;
+  /** Passes up a position and a directory's revision that some holder further down has. */
+  void witness(Position unaccounted, long revision) {
+    stray = unaccounted;
     witnessedRevision = revision;
   }
 
@@ -198,15 +206,28 @@ public final class Holder {
     return theirs != 0 && theirs == lineage;
   }
 
-  private boolean install(PolicyUpdate update) {
-    if (!PolicyShelf.fits(update, policy)) {
+  private boolean install(PolicyUpdate update, long stretch) {
+    Position before = position;
+    Position offered = Histories.at(stretch, update.getVersion());
+    Stretches history = directory.getStretches();
+    // Rule 9: a holder whose position the roots have lost keeps it, as the proof of that.
+    if (!PolicyShelf.fits(update, policy)
+        || !Histories.contains(history, offered)
+        || !Histories.accountsFor(history, before)) {
+      return false;
+    }
+    if (update.hasBase() && !Histories.contains(history, before)) {
+      // The base has its edition's number, but may be another.
+      fetch = Fetch.WHOLE;
       return false;
     }
     try {
+      position = offered;
       Policy next = PolicyShelf.apply(update, policy);
       user.hold(next, deadline(next));
       policy = next;
     } catch (RuntimeException e) {
+      position = before;
       // The version stays unreported, so the fence waits until a retry works or the grants expire.
       LOG.warn("Could not install policy version {}; will fetch it again", update.getVersion(), e);
       fetch = Fetch.WHOLE;
@@ -240,7 +261,8 @@ public final class Holder {
         .setHolder(incarnation)
         .setHeld(policy.edition())
         .setDrained(drained)
-        .setWitnessed(Math.max(witnessed, policy.edition()))
+        .setStretch(position.getStretch())
+        .setStray(stray)
         .setWitnessedRevision(witnessedRevision)
         .setLineage(lineage)
         .setDirectoryRevision(directory.getRevision());

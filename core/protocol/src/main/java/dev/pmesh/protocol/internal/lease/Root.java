@@ -14,6 +14,7 @@ public final class Root extends Grantor {
   private boolean serving;
   private long incarnation;
   private long lineage;
+  private long stretch;
   private long quietUntil;
   private long announced;
   private long reservesClear = Long.MAX_VALUE;
@@ -37,6 +38,9 @@ public final class Root extends Grantor {
   public void applied(long lineage, Policy policy, Directory directory) {
     this.lineage = lineage;
     announce(directory);
+    if (policy.edition() > version()) {
+      stretch = directory.getStretches().getCurrent();
+    }
     install(policy);
     topUp();
     progress();
@@ -86,6 +90,11 @@ public final class Root extends Grantor {
   @Override
   long lineage() {
     return lineage;
+  }
+
+  @Override
+  long stretch() {
+    return stretch;
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Grant;
 import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.LeaseRequest;
+import dev.pmesh.protocol.wire.Position;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -16,6 +17,9 @@ public final class Warden extends Grantor {
   private final Clerk clerk;
   private Consumer<Directory> onDirectory = directory -> {};
   private long lowestVersion;
+  private Position remembered = Position.getDefaultInstance();
+  private long saved = Long.MAX_VALUE;
+  private Runnable onEdition = () -> {};
   private long otherLineage;
   private boolean leaving;
   private boolean left;
@@ -50,10 +54,26 @@ public final class Warden extends Grantor {
     onDirectory = listener;
   }
 
-  /** Hands down no older version, whatever the roots grant: they may have gone back in time. */
-  public void handDownFrom(long version) {
-    lowestVersion = version;
+  /**
+   * For a warden with a disk. It hands down nothing until {@link #remember}, and answers a fence
+   * only after {@link #saved}.
+   */
+  public void awaitDisk(Runnable onEdition) {
+    this.onEdition = onEdition;
+    lowestVersion = Long.MAX_VALUE;
+    saved = 0;
+  }
+
+  /** Hands down nothing while the roots do not account for this position from its disk. */
+  public void remember(Position position) {
+    remembered = position;
+    lowestVersion = position.getEdition();
     topUp();
+  }
+
+  public void saved(long edition) {
+    saved = edition;
+    progress();
   }
 
   /** Begins a graceful stop: grants no more, but relays policies and reports until it has left. */
@@ -70,13 +90,22 @@ public final class Warden extends Grantor {
   Grant.Builder offer() {
     // Rule 3: never longer than the grants from above that cover this very version.
     long duration =
-        leaving || version() < Math.max(1, lowestVersion) ? 0 : holder.remainingNanos(version());
+        leaving || version() == 0 || !isCaughtUp() ? 0 : holder.remainingNanos(version());
     return Grant.newBuilder().setGrantor(incarnation).setDurationNanos(duration);
   }
 
   @Override
   long lineage() {
     return holder.lineage();
+  }
+
+  private boolean isCaughtUp() {
+    return version() >= lowestVersion && !isStray(remembered) && !isStray(holder.position());
+  }
+
+  @Override
+  long stretch() {
+    return holder.position().getStretch();
   }
 
   @Override
@@ -88,11 +117,12 @@ public final class Warden extends Grantor {
 
   @Override
   void progress() {
-    holder.witness(witnessed(), witnessedRevision());
+    boolean ownIsHigher = isStray(remembered) && remembered.getEdition() > stray().getEdition();
+    holder.witness(ownIsHigher ? remembered : stray(), witnessedRevision());
     long clear = clear();
-    holder.drained(clear);
+    holder.drained(isStray(remembered) ? 0 : Math.min(clear, saved));
     long reserveNanos = TimeUnit.MILLISECONDS.toNanos(directory().getReserveMillis());
-    clerk.work(reserveNanos, clear == version(), version() >= lowestVersion);
+    clerk.work(reserveNanos, clear == version(), isCaughtUp());
     // Rule 6: only after all that it handed down has ended.
     if (leaving && !left && !hasUnexpiredGrants()) {
       left = true;
@@ -109,6 +139,7 @@ public final class Warden extends Grantor {
 
     @Override
     public void drain(long version) {
+      onEdition.run();
       progress();
     }
 

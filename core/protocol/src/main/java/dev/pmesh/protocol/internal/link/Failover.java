@@ -12,6 +12,7 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -119,9 +120,22 @@ public final class Failover {
 
   /** The directory of each node that answers a ping. */
   public List<Directory> discoverAll() {
-    var pings = addresses.get().stream().map(this::ping).toList();
-    var unused = Futures.getUnchecked(Futures.successfulAsList(pings));
-    return pings.stream().filter(Failover::succeeded).map(Futures::getUnchecked).toList();
+    return discover(Integer.MAX_VALUE);
+  }
+
+  /** The same, but it waits for no more than so many answers. */
+  public List<Directory> discover(int enough) {
+    List<Directory> heard = new ArrayList<>();
+    for (var ping : Futures.inCompletionOrder(addresses.get().stream().map(this::ping).toList())) {
+      var unused = Futures.getUnchecked(Futures.successfulAsList(List.of(ping)));
+      if (succeeded(ping)) {
+        heard.add(Futures.getUnchecked(ping));
+      }
+      if (heard.size() == enough) {
+        break;
+      }
+    }
+    return heard;
   }
 
   private ListenableFuture<Directory> ping(String address) {

@@ -17,6 +17,24 @@ public final class FenceTurns {
   private boolean watched;
 
   /**
+   * Editions are comparable only within a stretch of the roots' history, so each has its own turns.
+   */
+  public static final class ByStretch {
+    private long stretch;
+    private FenceTurns turns = new FenceTurns();
+
+    public synchronized FenceTurns of(long wanted) {
+      if (wanted != stretch) {
+        stretch = wanted;
+        turns = new FenceTurns();
+      }
+      return turns;
+    }
+  }
+
+  private FenceTurns() {}
+
+  /**
    * Waits for about a second, and says whether the edition is fenced.
    *
    * @param watch follows an edition for a while, and gives the newest that it saw fenced, or zero

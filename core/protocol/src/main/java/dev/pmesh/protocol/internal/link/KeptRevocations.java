@@ -15,7 +15,7 @@ public final class KeptRevocations {
   private static final ByteString MAGIC = ByteString.copyFromUtf8("pmesh-revoked 1\n");
 
   private final Path file;
-  private Revocations known = Revocations.getDefaultInstance();
+  private volatile Revocations known = Revocations.getDefaultInstance();
 
   /** Reads and obeys the file in a node's folder, if there is one. */
   public KeptRevocations(Path dir) throws IOException {
@@ -29,6 +29,10 @@ public final class KeptRevocations {
       known = Revocations.parseFrom(bytes.substring(MAGIC.size()));
       Revoked.obey(known);
     }
+  }
+
+  public Revocations all() {
+    return known;
   }
 
   /** Obeys and keeps these too, and gives all. */

@@ -6,10 +6,18 @@ import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.SignedList;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import javax.security.auth.x500.X500Principal;
 
 /** Makes, merges and compares lists of revoked certificates. */
@@ -70,6 +78,45 @@ public final class RevocationLists {
         .addAllCertificates(entries.values())
         .addAllLists(lists.values())
         .build();
+  }
+
+  /** Whether the second would add nothing to the first. */
+  public static boolean covers(Revocations first, Revocations second) {
+    return union(first, second).equals(first);
+  }
+
+  /** The list as an X.509 CRL, if this authority has signed it. */
+  public static Optional<X509CRL> verified(SignedList list, X509Certificate authority) {
+    try {
+      var parsed =
+          (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list.getDer().newInput());
+      parsed.verify(authority.getPublicKey());
+      return Optional.of(parsed);
+    } catch (GeneralSecurityException anothers) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * The part for which one of these authorities has signed, so that it needs nobody else's word.
+   */
+  public static Revocations proved(Revocations all, List<X509Certificate> authorities) {
+    Revocations.Builder proved = Revocations.newBuilder();
+    Set<Long> signed = new HashSet<>();
+    for (SignedList list : all.getListsList()) {
+      for (X509CRL crl :
+          authorities.stream().flatMap(one -> verified(list, one).stream()).limit(1).toList()) {
+        Set<? extends X509CRLEntry> entries =
+            Objects.requireNonNullElse(crl.getRevokedCertificates(), Set.of());
+        X500Principal issuer = crl.getIssuerX500Principal();
+        entries.forEach(one -> signed.add(key(entry(issuer, one.getSerialNumber()))));
+        proved.addLists(list.toBuilder().setIssuer(name(issuer)).setSize(entries.size()));
+      }
+    }
+    all.getCertificatesList().stream()
+        .filter(one -> signed.contains(key(one)))
+        .forEach(proved::addCertificates);
+    return proved.build();
   }
 
   /** Zero while nothing is revoked. */

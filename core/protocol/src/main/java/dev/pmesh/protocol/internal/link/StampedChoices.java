@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.internal.link;
 
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Choices;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.wire.StampedChoice;
 import java.util.Comparator;
@@ -51,6 +52,17 @@ public final class StampedChoices {
   public static Choice plain(StampedChoice stamped) {
     var action = Choice.Action.valueOf(stamped.getAction().name());
     return new Choice(stamped.getMember(), action, stamped.getPurpose());
+  }
+
+  /** The others, withdrawals and erasures, are refusals. */
+  public static boolean isGrant(StampedChoice choice) {
+    return choice.getAction() == StampedChoice.Action.GRANT;
+  }
+
+  /** Whether a refusal stands for the member and purpose of a choice. */
+  public static boolean isRefused(Choices choices, Choice choice) {
+    return choices.of(choice.member(), choice.purpose()).orElse(Choice.Action.GRANT)
+        != Choice.Action.GRANT;
   }
 
   /** The destination of a member's records, by which the audit indexes them. */

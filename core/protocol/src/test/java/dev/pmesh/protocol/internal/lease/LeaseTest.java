@@ -6,6 +6,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Stretches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +168,61 @@ class LeaseTest {
     assertThat(enforcer.remainingNanos(1)).isZero();
     enforcer.receive("warden", notice.setLineage(LINEAGE).build());
     assertThat(enforcer.remainingNanos(1)).isPositive();
+  }
+
+  @Test
+  void aHolderOfALostEditionDoesNotAnswerForTheOneThatReusesItsNumber() {
+    commit(V2);
+    enforcer.drained(2);
+    deliver();
+    Directory rolledBack =
+        directory(5, 4, 5, 6).toBuilder()
+            .setStretches(Histories.begin(Stretches.getDefaultInstance(), 1, 99))
+            .build();
+    Policy other = V1.next(TEXT.replace("allow: [p]", "allow: []"));
+    List<Root> again = IntStream.range(0, 3).mapToObj(i -> new Root(() -> now, v -> {})).toList();
+    for (int i = 0; i < 3; i++) {
+      again.get(i).applied(LINEAGE, other, rolledBack);
+      again.get(i).serve(i + 4, 0);
+      new Wire("root" + i, warden.holder(), again.get(i));
+    }
+    now += 2 * TERM;
+    renewWarden();
+    enforcer.renew("warden");
+    deliver();
+    assertThat(enforcer.remainingNanos(2)).isZero();
+    assertThat(again).allMatch(root -> root.stray().equals(Histories.at(0, 2)));
+
+    Policy third = other.next(TEXT.replace("allow: [p]", "allow: []"));
+    again.forEach(root -> root.applied(LINEAGE, third, rolledBack));
+    deliver();
+    assertThat(warden.version()).as("the proof is kept").isEqualTo(2);
+
+    Directory.Builder resumed = rolledBack.toBuilder().setRevision(6);
+    resumed.getStretchesBuilder().setResumed(3);
+    again.forEach(root -> root.applied(LINEAGE, third, resumed.build()));
+    for (int round = 0; round < 4; round++) {
+      now += SECOND;
+      renewWarden();
+      enforcer.renew("warden");
+      deliver();
+    }
+    assertThat(user.policy.encode()).isEqualTo(third.encode());
+    assertThat(enforcer.remainingNanos(3)).isPositive();
+    assertThat(again).allMatch(root -> root.stray().getEdition() == 0);
+  }
+
+  @Test
+  void aWardenAnswersAFenceOnlyOnceItsDiskHasTheEdition() {
+    warden.awaitDisk(() -> {});
+    warden.remember(Histories.at(0, 1));
+    commit(V2);
+    enforcer.drained(2);
+    deliver();
+    assertThat(roots).allMatch(root -> root.clear() == 1);
+    warden.saved(2);
+    deliver();
+    assertThat(roots).allMatch(root -> root.clear() == 2);
   }
 
   private void commit(Policy policy) {
