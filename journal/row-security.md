@@ -16,6 +16,7 @@ So the owner passes exactly the policies that it passed before. A restrictive po
 The prefix is a `COALESCE`, which keeps the user's test out of the planner's estimates: it may fail for an owner who has no tenant set.
 
 Where rows would still be hidden, the mesh's own commands lift the forcing inside their transaction. A dump cannot, and fails, as a plain `pg_dump` would without the mesh. It is known as an operator's transaction that only reads.
+That left tables which are not enrolled, and so have no policy of the mesh's. The manual's commands therefore first call `pmesh.before_dump`, which looks at all.
 
 **Where the old settings are kept.** A column of `pmesh.tables` had them, for parents only. That is left behind when a table is dumped alone or a partition is detached.
 They are now policies that admit everything and name nothing in the schema `pmesh`. A table with no row security of its own gets none, so enrolling 25,000 plain tables makes no more objects than before.

@@ -6,8 +6,8 @@
 
 **Cause.** Only enrolment and the doctor compared an open table with its sink.
 
-**Fix.** No label enters a table before its high-water label covers it. So each rise of an open table's is checked against the sink, for guards and declarations alike. Writes that raise nothing pay nothing.
+**Fix.** Guards and declarations check each write to an open table against its sink. If the policy has lost that, the table takes no new label. The first fix checked only rises of the high-water label, but a rollback can raise that with no write.
 
-**Cost.** Between the narrowing of a sink and the next enrolment, a write that would raise the table is blocked.
+**Cost.** A write to an open table has one more check.
 
 **Test.** `GradualEnrolmentTest.anOpenTableTakesNoMoreThanItsSinkAdmitsThoughItBecomesACarrier`.

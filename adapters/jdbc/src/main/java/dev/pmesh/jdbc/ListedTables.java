@@ -9,9 +9,11 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * All that holds rows in a database, and that a policy lists under {@code subjects} with a column.
@@ -48,12 +50,16 @@ record ListedTables(Map<Table, Whose> tables, List<String> problems) {
       }
     }
     ListedTables found = new ListedTables(new LinkedHashMap<>(), new ArrayList<>());
+    Set<Long> searched = new HashSet<>();
     for (Map.Entry<Store, String> listed : columns.entrySet()) {
       Store store = listed.getKey();
-      if (found.tables.keySet().stream().noneMatch(table -> table.oid() == store.root)) {
-        schema
-            .find(access, store.schema, store.name)
-            .ifPresent(table -> found.add(table, listed.getValue(), policy));
+      Table table =
+          searched.contains(store.root)
+              ? null
+              : schema.find(access, store.schema, store.name).orElse(null);
+      if (table != null) {
+        found.add(table, listed.getValue(), policy);
+        searched.add(table.oid());
       }
     }
     return found;

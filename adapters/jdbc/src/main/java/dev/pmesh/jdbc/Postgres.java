@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.base.CharMatcher;
 import dev.pmesh.jdbc.failover.ShardDataSource;
 import dev.pmesh.jdbc.internal.store.StoreSocketFactory;
 import dev.pmesh.protocol.tls.Credentials;
@@ -32,6 +33,10 @@ public final class Postgres {
    * setters change any of that. Given a shard's three copies, it follows their failovers.
    */
   public static PGSimpleDataSource dataSource(List<String> addresses, Credentials credentials) {
+    // The driver would log a URL that stands here, with its password.
+    if (addresses.stream().anyMatch(CharMatcher.anyOf("/@=")::matchesAnyOf)) {
+      throw new IllegalArgumentException("a database's address is HOST:PORT, and no URL");
+    }
     // The driver would take a missing address to mean this machine's default port.
     if (addresses.isEmpty() || addresses.stream().anyMatch(String::isBlank)) {
       throw new IllegalArgumentException("a database's address is missing in " + addresses);

@@ -71,17 +71,26 @@ BEGIN
       AND (role = 0 OR pg_has_role(role, 'USAGE')) AND NOT starts_with(pg_get_expr(polqual, polrelid), pmesh.exemption())));
 END $$;
 
--- Stops a dump that would leave rows out. That is an operator's transaction which only reads.
+-- Fails if a dump of a table, or of all, would lack rows. It also sees those that are not enrolled.
+CREATE OR REPLACE FUNCTION pmesh.before_dump(target regclass DEFAULT NULL) RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  hidden text := (SELECT string_agg(pmesh.name_of(rel), ', ') FROM unnest(CASE WHEN target IS NULL
+    THEN ARRAY(SELECT oid FROM pg_class WHERE relrowsecurity) ELSE pmesh.parts(target) END) rel WHERE pmesh.hides_rows(rel));
+BEGIN
+  IF hidden IS NOT NULL THEN
+    RAISE insufficient_privilege USING
+      MESSAGE = format('the row security of %s hides rows from %I, so a dump would lack them', hidden, current_user),
+      HINT = 'Dump as a role with BYPASSRLS. Or set NO FORCE ROW LEVEL SECURITY, and run ''pmesh sql enrol''.';
+  END IF;
+END $$;
+
+-- Asks that for a dump which has not. A dump is an operator's transaction that only reads.
 CREATE OR REPLACE FUNCTION pmesh.dumps_whole(target regclass) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('pmesh.operator', true) = 'on' AND current_setting('transaction_read_only') = 'on'
     AND pmesh.is_owner() THEN
-    IF pmesh.hides_rows(target) THEN
-      RAISE insufficient_privilege USING
-        MESSAGE = format('the row security of %s hides rows from its owner, so a dump would lack them', target),
-        HINT = 'Dump as a role with BYPASSRLS. Or set NO FORCE ROW LEVEL SECURITY, and run ''pmesh sql enrol''.';
-    END IF;
+    PERFORM pmesh.before_dump(target);
   END IF;
   RETURN true;
 END $$;

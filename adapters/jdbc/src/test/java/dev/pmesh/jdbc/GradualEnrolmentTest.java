@@ -99,8 +99,11 @@ class GradualEnrolmentTest extends OnDatabase {
     assertBlocked(() -> site.write("INSERT INTO ads_picks (id) VALUES (2)", "religion"));
   }
 
-  @Test
-  void anOpenTableTakesNoMoreThanItsSinkAdmitsThoughItBecomesACarrier() throws SQLException {
+  /** A rollback can raise the high-water label, and write no row. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOpenTableTakesNoMoreThanItsSinkAdmitsThoughItBecomesACarrier(boolean covered)
+      throws SQLException {
     site.admin(TABLES);
     apply("ads_picks", ADS);
     enrol();
@@ -109,6 +112,11 @@ class GradualEnrolmentTest extends OnDatabase {
         policy("ads_picks", ADS).replace("table, purposes: [ads]", "table, carrier: true"));
 
     site.write("INSERT INTO ads_picks (id) VALUES (2)", "clicks");
+    if (covered) {
+      site.admin(
+          "SELECT pmesh.raise('{ads_picks}', '{%s}', '{}', '{}'), pmesh.new_epoch()"
+              .formatted(StoredLabel.text(site.mesh.label("religion"))));
+    }
     for (String write :
         List.of(
             "INSERT INTO ads_picks (id) VALUES (3)",

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import dev.pmesh.policy.Label;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -99,6 +100,14 @@ class RowSecurityTest extends OnOwnDatabase {
 
     unguarded("ALTER TABLE t_tenants NO FORCE ROW LEVEL SECURITY");
     theManualsBackupsKeepEveryRowAndLabel("Dump the database", "Restore it");
+  }
+
+  @Test
+  void aDumpAlsoFailsForATableThatIsNotEnrolled() throws Exception {
+    succeed(manual("Dump the database"));
+    unguarded("ALTER TABLE t_tenants FORCE ROW LEVEL SECURITY");
+
+    assertThat(shell(manual("Dump the database")).code()).isNotZero();
   }
 
   @Test
@@ -212,9 +221,11 @@ class RowSecurityTest extends OnOwnDatabase {
   }
 
   private void assertDumpFailsFor(String table) throws Exception {
-    Ended dump = shell(manual("Dump the database"));
-    assertThat(dump.code()).isNotZero();
-    assertThat(dump.output()).contains(table + " hides rows");
+    for (String step : Splitter.on("&&").split(manual("Dump the database"))) {
+      Ended dump = shell(step);
+      assertThat(dump.code()).isNotZero();
+      assertThat(dump.output()).contains(table + " hides rows");
+    }
   }
 
   private void assertWhole() throws SQLException {

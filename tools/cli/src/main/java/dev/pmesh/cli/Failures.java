@@ -5,12 +5,38 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import picocli.CommandLine.IParameterExceptionHandler;
+import picocli.CommandLine.ParameterException;
 
 /** Words for a failure that ends a command. */
 final class Failures {
+  /** A password may hold any character, so this takes too much rather than too little. */
+  private static final Pattern PASSWORD = Pattern.compile("(://[^:/]*:).*(?=@)|(?i)(password=).*");
+
   private Failures() {}
 
+  /** The parser's errors quote arguments, which may be a database's URL in the wrong place. */
+  static IParameterExceptionHandler hidingPasswords(IParameterExceptionHandler usual) {
+    return (error, args) -> {
+      String text = String.valueOf(error.getMessage());
+      return usual.handleParseException(
+          masked(text).equals(text)
+              ? error
+              : new ParameterException(error.getCommandLine(), masked(text)),
+          args);
+    };
+  }
+
+  private static String masked(String text) {
+    return PASSWORD.matcher(text).replaceAll("$1$2***");
+  }
+
   static String describe(Throwable failure) {
+    return masked(words(failure));
+  }
+
+  private static String words(Throwable failure) {
     if (failure instanceof NoSuchFileException missing) {
       return missing.getFile() + ": no such file";
     }
@@ -25,7 +51,7 @@ final class Failures {
     }
     Throwable cause = failure.getCause();
     if (cause != null && cause.toString().equals(failure.getMessage())) {
-      return describe(cause);
+      return words(cause);
     }
     return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Destination;
@@ -84,6 +85,16 @@ record Input(
     Destination destination = store.under(policy);
     return destination.carrier()
         || destination.letsThrough(Whose.nobodys(policy, held(policy, row)));
+  }
+
+  /**
+   * False if the table is open, and the policy's sink for its clients does not admit such a row.
+   */
+  boolean suitsOpenSink(Policy policy, Label row) {
+    String sink = table.openTo();
+    return sink == null
+        || Exits.entry(policy, sink).isEmpty()
+        || policy.destination(sink).asExit().letsThrough(Whose.nobodys(policy, held(policy, row)));
   }
 
   /** A query for the labels of the tombstones in range. */

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import java.sql.SQLException;
 
 /**
@@ -47,21 +48,26 @@ record TableLabels(Session session, Plans plans, Input whole) {
   }
 
   /**
-   * Clients with no guard read all that an open table holds, so their sink must admit each rise.
+   * Blocks a write that an open table's sink does not admit. One that has lost its sink, and waits
+   * to be closed, takes only the labels that it has.
    */
   void raiseHighWater(Label label) throws SQLException {
+    Gate gate = session.readers().gate();
     Table table = whole.table();
-    if (table.highWater().covers(label.anonymous())) {
-      return;
-    }
-    if (table.isOpen()) {
-      Gate gate = session.readers().gate();
+    boolean rises = !table.highWater().covers(label.anonymous());
+    String sink = table.openTo();
+    if (sink != null && (rises || !whole.suitsOpenSink(gate.policy(), label))) {
+      Policy policy = gate.policy();
       Label all =
-          Whose.nobodys(gate.policy(), whole.held(gate.policy(), table.highWater().join(label)));
-      Target clients = gate.target(Table.sinkOf(plans.schema().database(), table.name())).asExit();
-      gate.check(all, clients, gate.self().name(), gate.zone().id());
+          Whose.nobodys(policy, whole.held(policy, rises ? table.highWater().join(label) : label));
+      Target clients = gate.target(sink).asExit();
+      if (!clients.under(policy).letsThrough(all)) {
+        gate.check(all, clients, gate.self().name(), gate.zone().id());
+      }
     }
-    session.database().raise(session.beside(), plans.schema(), table, label.anonymous());
+    if (rises) {
+      session.database().raise(session.beside(), plans.schema(), table, label.anonymous());
+    }
   }
 
   boolean everyReadHas(Label label) {

@@ -135,7 +135,7 @@ public final class Schema {
     List<Table> found =
         access.list(
             RELATION,
-            row -> new Table(qualifier, schema, row.getString("relname"), row),
+            row -> new Table(database, qualifier, schema, row.getString("relname"), row),
             definitions,
             stamp,
             wanted,

@@ -50,7 +50,7 @@ public final class Table {
   private final List<Fingerprints.Print> prints;
   private final boolean changed;
   private final boolean plain;
-  private final boolean open;
+  private final @Nullable String openTo;
   private final String displayName;
   private final int id;
   private final String key;
@@ -77,7 +77,8 @@ public final class Table {
   private final boolean labelIsLast;
 
   /** From a row of {@code relation.sql}. */
-  Table(Qualifier database, String schema, String name, ResultSet row) throws SQLException {
+  Table(String enrolledAs, Qualifier database, String schema, String name, ResultSet row)
+      throws SQLException {
     this.database = database;
     databases =
         Stream.concat(
@@ -110,7 +111,6 @@ public final class Table {
             .map(p -> new Fingerprints.Print(Long.parseLong(p.get(0)), Long.parseLong(p.get(1))))
             .toList();
     changed = row.getBoolean("changed");
-    open = row.getBoolean("open");
     plain = row.getBoolean("plain");
     List<String> primaryKey = strings(row.getArray("primary_key"));
     String definition = row.getString("definition");
@@ -132,6 +132,7 @@ public final class Table {
                 row.getString("unreadable"),
                 row.getString("unwritable"));
     displayName = relation.displayName();
+    openTo = row.getBoolean("open") ? sinkOf(enrolledAs, displayName) : null;
     id = row.getInt("id");
     boolean enrolled = !row.wasNull();
     key = enrolled ? row.getString("key") : "";
@@ -237,9 +238,9 @@ public final class Table {
     return database.name(displayName);
   }
 
-  /** Whether clients with no guard may use it. */
-  public boolean isOpen() {
-    return open;
+  /** The sink of the clients with no guard that may use it, or null if it is closed. */
+  public @Nullable String openTo() {
+    return openTo;
   }
 
   /** The sink that stands for such clients of a table. */
