@@ -1,5 +1,8 @@
 package dev.pmesh.exits;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
@@ -12,7 +15,6 @@ import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
-import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
@@ -134,11 +136,12 @@ public final class Peer {
       return this;
     }
     List<String> ids = headers.apply(Consent.header(header));
-    if (ids.size() != 1 || !Members.isId(ids.get(0))) {
+    if (ids.size() != 1) {
       return this;
     }
     Peer once = new Peer(gate, name(), plain, remembers, memory);
-    once.subjects = consent.of(Members.key(ids.get(0)));
+    // Servers give a header's bytes as one character each.
+    once.subjects = consent.of(new String(ids.get(0).getBytes(ISO_8859_1), UTF_8));
     return once;
   }
 
@@ -186,7 +189,14 @@ public final class Peer {
   }
 
   private void remember(Label label, @Nullable Denial denial) {
-    if (memory != null && denial == null) {
+    if (denial == null) {
+      remember(label);
+    }
+  }
+
+  /** Notes more of what a hand-over under way holds, such as the members of its rows. */
+  public void remember(Label label) {
+    if (memory != null) {
       memory.add(label);
     }
   }
@@ -203,7 +213,7 @@ public final class Peer {
     String lack = plain ? AuditEvent.NO_SOURCE : "missing label";
     Label label;
     try {
-      label = plain ? attributed(ofPlain()) : sealed.get();
+      label = plain ? ofPlain() : sealed.get();
       if (label == null) {
         label = gate.observeUnlabelled(name(), lack, reference);
       }
@@ -241,9 +251,9 @@ public final class Peer {
         "a guarded client has called a service without its certificate, as through a proxy that ends TLS. Declare that service with service(...) or pmesh.services, at an address that passes TLS on");
   }
 
-  private @Nullable Label attributed(@Nullable Label label) {
+  private Label attributed(Label label) {
     String by = gate.lastPolicy().consent().subject(name()).orElse(null);
-    if (label == null || by == null) {
+    if (by == null) {
       return label;
     }
     return label.about(
@@ -254,10 +264,11 @@ public final class Peer {
 
   private @Nullable Label ofPlain() {
     if (memory != null) {
-      return gate.heldBy(target).join(memory.label());
+      // No entry in subjects clears the members of what the program is known to hold.
+      return attributed(gate.heldBy(target)).join(memory.label());
     }
     Label source = gate.policy().source(name()).orElse(null);
-    return source != null && remembers ? gate.heldBy(target) : source;
+    return source == null ? null : attributed(remembers ? gate.heldBy(target) : source);
   }
 
   /** Blocks something from the peer whose label cannot be known. */

@@ -36,6 +36,11 @@ class KafkaContractTest extends HopContract {
   private long faultOffset;
 
   @Override
+  protected boolean carriesManyMembers() {
+    return false;
+  }
+
+  @Override
   protected void start() {
     producer = broker.guard(sender).producer(WRITE, WRITE);
     Deserializer<String> slow =

@@ -39,6 +39,30 @@ class MembersRecordsTest extends KafkaScenario {
   }
 
   @Test
+  void thePiecesOfALargeDeadLetterAreStillHers() {
+    nameMembersBy("key");
+    String dead = broker.topicOfAtMost(100_000);
+    for (String id : List.of("7", "8")) {
+      emit(new ProducerRecord<>(events, id, FailedOutputTest.noise(200_000)));
+    }
+    closing(
+        consumer("ads", events)
+            .deadLetters(dead)
+            .start(
+                record -> {
+                  throw new IllegalStateException("cannot parse");
+                }));
+    until(
+        () ->
+            broker.readRaw(dead).stream().anyMatch(letter -> letter.key().equals(events + "-0@1")));
+    mesh.withdraw(7, "ads");
+
+    closing(consumer("ads", dead).start(record -> seen.add(record.key())));
+    until(() -> seen.contains(events + "-0@1"));
+    assertThat(seen).hasSizeGreaterThan(2).allMatch(key -> key.startsWith(events + "-0@1"));
+  }
+
+  @Test
   void recordsThatWereQueuedBeforeAreLeftOutOfOneWholeBatch() {
     emitThirty();
     nameMembersBy("key");
@@ -160,7 +184,7 @@ class MembersRecordsTest extends KafkaScenario {
   @Test
   void aRecordWhoseMemberCannotBeReadIsOfUnknownMembers() {
     nameMembersBy("key");
-    for (String key : new String[] {null, SEVEN_AS_A_LONG, "\"7\"", "8"}) {
+    for (String key : new String[] {null, SEVEN_AS_A_LONG, "\"7\"", "7,000", "null", "8"}) {
       emit(new ProducerRecord<>(events, key, "by " + key));
     }
     expect(watch("ads", events), "by 8 []");

@@ -2,12 +2,14 @@ package dev.pmesh.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.guard.Deadline;
 import dev.pmesh.jdbc.internal.guard.Trip;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Schema;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import io.vertx.sqlclient.RowSet;
 import java.sql.Connection;
@@ -219,13 +221,18 @@ final class GuardedCall<T> {
 
   /** Step by step, so that the audit can name the table that each part came from. */
   private void raiseZone() {
-    if (reply.zone().label().covers(asker.label())) {
+    Label read = asker.label();
+    if (reply.zone().label().covers(read)) {
       return;
     }
+    // A trail names no members.
     for (AuditEvent.Entry rise : asker.trail()) {
-      if (!reply.zone().label().covers(rise.label())) {
-        reply.zone().join(rise.label(), rise.origin());
+      if (!reply.zone().label().withoutSubjects().covers(rise.label())) {
+        reply.zone().join(rise.label().about(read.subjects()), rise.origin());
       }
+    }
+    if (!reply.zone().label().covers(read)) {
+      reply.zone().join(read, Iterables.getLast(asker.trail()).origin());
     }
   }
 }

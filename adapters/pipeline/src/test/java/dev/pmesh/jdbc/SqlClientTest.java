@@ -63,6 +63,29 @@ class SqlClientTest extends OnDatabase {
   }
 
   @Test
+  void whatThePoolReadsKeepsItsMember() throws Exception {
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {notes: id}\n" + Site.POLICY);
+    clients.put(1, "hers").get();
+    clients.put(2, "his", "clicks").get();
+    site.mesh.withdraw(1, "ads");
+    var gate = site.mesh.enforcer("app").gate();
+    for (long member = 1; member <= 2; member++) {
+      String read = "SELECT body FROM notes WHERE id = " + member + " FOR UPDATE";
+      var answer =
+          clients.in(
+              "app",
+              List.of(),
+              client ->
+                  client
+                      .query(read)
+                      .thenApply(
+                          rows ->
+                              gate.allows(gate.policy(), gate.zone().label(), gate.target("ads"))));
+      assertThat(answer.get().rows()).containsExactly(String.valueOf(member == 2));
+    }
+  }
+
+  @Test
   void underConsentAMembersRowStillTakesThePipeUntilSheWithdraws() throws Exception {
     site.mesh.apply("consent: {ads: opt_out}\nsubjects: {notes: id}\n" + Site.POLICY);
     warm();

@@ -3,8 +3,11 @@ package dev.pmesh.enforcer;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Consent;
+import dev.pmesh.policy.Ids;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Members;
+import dev.pmesh.policy.Screen;
+import dev.pmesh.policy.Subjects;
 import java.util.List;
 
 /**
@@ -43,17 +46,22 @@ public final class Consents {
     if (policy.rules().purposes().find(purpose).isEmpty()) {
       throw new IllegalArgumentException("the policy has no purpose '" + purpose + "'");
     }
-    return policy
-        .consent()
-        .screenFor(List.of(purpose))
-        .admits(Members.checkedKey(member.toString()));
+    long key = Members.checkedKey(member.toString());
+    Screen screen = policy.consent().screenFor(List.of(purpose));
+    return Ids.SURE.takes(member.toString()) ? screen.admits(key) : !screen.isNeeded();
   }
 
-  /** The label that says whose request it is, for {@link Enforcer#enter(String, Label)}. */
+  /**
+   * The label that says whose request it is, for {@link Enforcer#enter(String, Label)}. An id that
+   * is not {@linkplain Ids#SURE sure} gives unknown members.
+   */
   public Label of(Object member) {
     Consent consent = gate.policy().consent();
-    return consent.isUsed()
-        ? Label.PUBLIC.about(consent.of(Members.checkedKey(member.toString())))
-        : Label.PUBLIC;
+    if (!consent.isUsed()) {
+      return Label.PUBLIC;
+    }
+    long key = Members.checkedKey(member.toString());
+    return Label.PUBLIC.about(
+        Ids.SURE.takes(member.toString()) ? consent.of(key) : Subjects.UNKNOWN);
   }
 }

@@ -2,7 +2,6 @@ package dev.pmesh.enforcer;
 
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.tls.Credentials;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,7 @@ final class ProcessLabel {
       floor = floor.join(everHeld);
       oneLabel = true;
     }
-    floor = floor.join(policy.consent().isUsed() ? lacked.about(Subjects.NOBODY) : lacked);
+    floor = floor.join(lacked);
   }
 
   /** Call it before any code can see the data. */

@@ -24,17 +24,17 @@ public record Choice(long member, Action action, String purpose) {
     }
   }
 
+  /** Like the next two, it takes only an id that is {@linkplain Ids#SURE sure}. */
   public static Choice grant(String member, String purpose) {
-    return new Choice(Members.checkedKey(member), Action.GRANT, purpose);
+    return Ids.SURE.grant(member, purpose);
   }
 
   public static Choice withdraw(String member, String purpose) {
-    return new Choice(Members.refusalKey(member), Action.WITHDRAW, purpose);
+    return Ids.SURE.withdraw(member, purpose);
   }
 
   public static Choice erase(String member) {
-    return new Choice(
-        Members.refusalKey(member), Action.ERASE, Members.isId(member) ? "" : Members.form(member));
+    return Ids.SURE.erase(member);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,11 +47,20 @@ public final class Choices {
   /** The numbers under which a padded id has ever withdrawn or been erased. */
   private static final String PADDED = "padded";
 
+  /**
+   * Starts the name of a set of those who withdrew from one purpose, and have since granted another
+   * above or below it. The two follow, each after a tab.
+   */
+  private static final String LIFTED = "lifted\t";
+
   private final Map<String, MemberSet> sets;
 
   private Choices(Map<String, MemberSet> sets) {
     this.sets = sets;
   }
+
+  /** The withdrawals from a purpose that has left {@code consent}, and those that were lifted. */
+  record Inherited(MemberSet withdrawn, MemberSet lifted) {}
 
   /**
    * The members of one purpose. Nothing tells whether {@code 007} and {@code 7} are one member, so
@@ -61,15 +71,23 @@ public final class Choices {
       MemberSet granted,
       MemberSet withdrawn,
       MemberSet onceErased,
-      MemberSet padded) {
+      MemberSet padded,
+      List<Inherited> inherited) {
     boolean admits(long member) {
       long number = Members.unpadded(member);
-      return (optIn ? granted.contains(member) : !refuses(member))
+      return (!optIn || granted.contains(member))
+          && !refuses(member)
           && (number == member || !refuses(number))
           && !(padded.contains(number) && anyPaddedRefuses(number));
     }
 
-    private boolean refuses(long member) {
+    boolean refuses(long member) {
+      for (int i = 0; i < inherited.size(); i++) {
+        if (inherited.get(i).withdrawn.contains(member)
+            && !inherited.get(i).lifted.contains(member)) {
+          return true;
+        }
+      }
       return onceErased.contains(member) ? !granted.contains(member) : withdrawn.contains(member);
     }
 
@@ -79,7 +97,10 @@ public final class Choices {
 
     /** Changes with any choice that bears on the purpose. */
     long digest() {
-      return MemberSet.hash(optIn ? 1 : 0, granted.digest, withdrawn.digest, onceErased.digest);
+      return MemberSet.hash(optIn ? 1 : 0, granted.digest, withdrawn.digest, onceErased.digest)
+          + inherited.stream()
+              .mapToLong(it -> MemberSet.hash(it.withdrawn.digest, it.lifted.digest))
+              .sum();
     }
 
     /**
@@ -88,13 +109,41 @@ public final class Choices {
     LongStream candidates() {
       return optIn
           ? granted.keys()
-          : Stream.of(withdrawn, onceErased, padded).flatMapToLong(MemberSet::keys);
+          : Stream.concat(
+                  Stream.of(withdrawn, onceErased, padded),
+                  inherited.stream().map(Inherited::withdrawn))
+              .flatMapToLong(MemberSet::keys);
     }
   }
 
-  Roll roll(String purpose, boolean optIn) {
+  /**
+   * A withdrawal from an ancestor or descendant that is no longer asked binds this purpose instead,
+   * until she grants it.
+   */
+  Roll roll(String purpose, boolean optIn, List<String> asked) {
     return new Roll(
-        optIn, set(GRANTED + purpose), set(WITHDRAWN + purpose), set(ONCE_ERASED), set(PADDED));
+        optIn,
+        set(GRANTED + purpose),
+        set(WITHDRAWN + purpose),
+        set(ONCE_ERASED),
+        set(PADDED),
+        relatives(purpose, sets.keySet()).stream()
+            .filter(former -> !asked.contains(former))
+            .map(former -> new Inherited(set(WITHDRAWN + former), set(lifted(former) + purpose)))
+            .toList());
+  }
+
+  /** The ancestors and descendants of a purpose that have withdrawals among some sets. */
+  private static List<String> relatives(String purpose, Set<String> names) {
+    return names.stream()
+        .filter(name -> name.startsWith(WITHDRAWN))
+        .map(name -> name.substring(WITHDRAWN.length()))
+        .filter(other -> !other.equals(purpose) && Names.hits(List.of(other), purpose))
+        .toList();
+  }
+
+  private static String lifted(String withdrawnFrom) {
+    return LIFTED + withdrawnFrom + "\t";
   }
 
   private MemberSet set(String name) {
@@ -151,6 +200,7 @@ public final class Choices {
     Map<String, Map<Long, Boolean>> changes = new HashMap<>();
     Function<String, Map<Long, Boolean>> in =
         name -> changes.computeIfAbsent(name, first -> new HashMap<>());
+    Set<String> names = new HashSet<>(sets.keySet());
     for (Choice choice : choices) {
       long member = choice.member();
       boolean grant = choice.action() == Action.GRANT;
@@ -163,6 +213,8 @@ public final class Choices {
         grants.add(GRANTED + choice.purpose());
         in.apply(GRANTED + choice.purpose()).put(member, grant);
         in.apply(WITHDRAWN + choice.purpose()).put(member, !grant);
+        names.add(WITHDRAWN + choice.purpose());
+        noteOrder(choice, names, in);
       }
       long number = Members.unpadded(member);
       if (grant) {
@@ -174,6 +226,26 @@ public final class Choices {
     Map<String, MemberSet> next = new TreeMap<>(sets);
     changes.forEach((name, keys) -> next.put(name, set(name).with(keys)));
     return new Choices(next);
+  }
+
+  /** Keeps which was the later of a grant and a withdrawal from a relative of its purpose. */
+  private void noteOrder(
+      Choice choice, Set<String> names, Function<String, Map<Long, Boolean>> in) {
+    long member = choice.member();
+    if (choice.action() == Action.WITHDRAW) {
+      String start = lifted(choice.purpose());
+      names.stream()
+          .filter(name -> name.startsWith(start))
+          .forEach(name -> in.apply(name).put(member, false));
+      return;
+    }
+    for (String other : relatives(choice.purpose(), names)) {
+      if (in.apply(WITHDRAWN + other)
+          .getOrDefault(member, set(WITHDRAWN + other).contains(member))) {
+        names.add(lifted(other) + choice.purpose());
+        in.apply(lifted(other) + choice.purpose()).put(member, true);
+      }
+    }
   }
 
   /**

@@ -55,9 +55,10 @@ public final class Consent {
 
     private Standing(Choices choices, List<Asked> asked) {
       this.choices = choices;
+      List<String> names = asked.stream().map(Asked::purpose).toList();
       this.rolls =
           asked.stream()
-              .map(each -> choices.roll(each.purpose, each.rule.optIn()))
+              .map(each -> choices.roll(each.purpose, each.rule.optIn(), names))
               .toArray(Choices.Roll[]::new);
       this.asked = asked;
       this.marks = new int[rolls.length];
@@ -83,6 +84,24 @@ public final class Consent {
       }
       Arrays.sort(tags, 0, count);
       return Arrays.copyOf(tags, count);
+    }
+
+    /** Whether all whom the subjects name allow a purpose. */
+    boolean admitsNamed(int purpose, Subjects subjects) {
+      Roster roster = subjects.roster;
+      if (roster == null) {
+        return subjects.named == null || admitsAll(rolls[purpose], subjects.named);
+      }
+      if (subjects.wasFoundWith(marks[purpose])) {
+        return true;
+      }
+      int[] screening = screeningOf(roster);
+      subjects.found(screening);
+      return Arrays.binarySearch(screening, marks[purpose]) >= 0;
+    }
+
+    private int[] screeningOf(Roster members) {
+      return screening(i -> members.allBuckets(some -> admitsAll(rolls[i], some)));
     }
 
     private int[] screeningOf(long[] members) {
@@ -159,11 +178,28 @@ public final class Consent {
     return subject(name).filter(NONE::equals).isPresent() ? source.about(Subjects.NOBODY) : source;
   }
 
+  /**
+   * The label of what a place holds with no word of whose it is: anybody's, or else as {@link
+   * #ofSource}.
+   */
+  public Label ofUnknownMembers(String name, Label held) {
+    return isUsed() ? ofSource(name, held.about(Subjects.UNKNOWN)) : held;
+  }
+
   /** The subjects of what a declassifier releases. */
   public Subjects releasedBy(String declassifier, Subjects before) {
     return rules.subjects().find(declassifier).filter(it -> it.by().equals(AGGREGATES)).isPresent()
-        ? before.asAggregate()
+        ? aggregate(before)
         : before;
+  }
+
+  /** Those of a total over these. It outlasts no withdrawal that is known by now. */
+  public Subjects aggregate(Subjects parts) {
+    if (parts.roster == null) {
+      return parts.asAggregate();
+    }
+    Subjects now = Subjects.of(null, true, standing.screeningOf(parts.roster), nowSeconds());
+    return (parts.crowd ? now.join(parts.asBatch()) : now).asAggregate();
   }
 
   /** Joins a source's label to that of data from there. If the data has subjects, they stand. */
@@ -177,6 +213,11 @@ public final class Consent {
     return screened(new long[] {member});
   }
 
+  /** The member whom a text names, if it {@linkplain Ids#SURE surely} names one. */
+  public Subjects of(String id) {
+    return Ids.SURE.takes(id) ? of(Members.key(id)) : Subjects.UNKNOWN;
+  }
+
   /** The same members, as read now. A crowd cannot be asked again, and stays as it is. */
   public Subjects again(Subjects stored) {
     return stored.crowd || stored.named == null || stored.isNobody()
@@ -188,13 +229,21 @@ public final class Consent {
     return Subjects.of(members, false, standing.screeningOf(members), nowSeconds());
   }
 
-  static boolean admitsAll(Choices.Roll roll, long[] members) {
+  private static boolean admitsAll(Choices.Roll roll, long[] members) {
     for (long member : members) {
       if (!roll.admits(member)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Whether a choice of the member's own decides a purpose under {@code consent}. */
+  public boolean hasChosen(long member, String purpose) {
+    Standing now = standing;
+    return now.choices.of(member, purpose).isPresent()
+        || IntStream.range(0, asked.size())
+            .anyMatch(i -> asked.get(i).purpose.equals(purpose) && now.rolls[i].refuses(member));
   }
 
   /** See {@link Choices#isErased(String)}. */

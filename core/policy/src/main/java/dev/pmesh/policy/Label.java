@@ -81,6 +81,13 @@ public final class Label {
     return subjects != null && subjects.crowd ? anonymous() : this;
   }
 
+  /**
+   * The label that its {@linkplain #encode bytes} give, in which over eight members are a batch.
+   */
+  public Label portable() {
+    return subjects == null || subjects.roster == null ? this : about(subjects.portable());
+  }
+
   /** Only its categories and purposes, for counts and records. It need not cover this label. */
   public Label withoutSubjects() {
     return subjects == null ? this : new Label(categories, occupied, declared, null);
@@ -141,8 +148,14 @@ public final class Label {
             || (declared != null && other.declared.coversAll(declared.paths)));
   }
 
-  /** The label's bytes, in a new array. Equal labels have equal bytes, and no others do. */
+  /**
+   * The label's bytes, in a new array. Equal {@link #portable} labels have equal bytes, and no
+   * others do.
+   */
   public byte[] encode() {
+    if (subjects != null && subjects.roster != null) {
+      return portable().encode();
+    }
     byte[] bytes = encoded;
     if (bytes == null) {
       bytes = LabelWriter.write(this);

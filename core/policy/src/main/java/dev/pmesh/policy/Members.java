@@ -90,7 +90,7 @@ public final class Members {
         : DIGITS.matcher(id).replaceFirst("#");
   }
 
-  private static boolean isUuid(String id) {
+  static boolean isUuid(String id) {
     return (id.length() == UUID_LENGTH || id.length() == UUID_DIGITS) && UUID.matcher(id).matches();
   }
 
@@ -137,7 +137,7 @@ public final class Members {
     return checkedKey(isId(id) ? id : plain(id));
   }
 
-  private static boolean isNumber(String id) {
+  static boolean isNumber(String id) {
     int length = id.length();
     if (length == 0 || length > LARGEST.length() || (length > 1 && id.charAt(0) == '0')) {
       return false;

@@ -179,6 +179,7 @@ public final class Policy {
         rules.outdated().rules().stream()
             .filter(rule -> firstVersion < rule.since() && rule.services().contains(service))
             .map(rule -> labelOf(rule.lacks()))
+            .map(lacked -> lacked.equals(Label.PUBLIC) ? lacked.about(Subjects.UNKNOWN) : lacked)
             .toList());
   }
 
@@ -265,6 +266,11 @@ public final class Policy {
       compiled.anything = all;
     }
     return all;
+  }
+
+  /** What a file with no stamp may hold, in a place that has these purposes or only observes. */
+  public Label ofUnstampedFile(List<String> purposes, boolean observes) {
+    return observes ? anything() : label(List.of(), purposes);
   }
 
   /** The label's categories, sorted. An id newer than this version shows as {@code #id}. */

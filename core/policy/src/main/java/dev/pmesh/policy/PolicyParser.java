@@ -68,6 +68,7 @@ final class PolicyParser {
             Section.empty(),
             section(named(top.optional("consent"), this::consent), earlier.consent()),
             section(named(top.optional("subjects"), this::subject), earlier.subjects()));
+    Namesakes.reject(rules);
   }
 
   Rules rules() {

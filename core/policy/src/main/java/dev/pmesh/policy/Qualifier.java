@@ -29,6 +29,14 @@ public record Qualifier(String text) {
     return name.startsWith(ROUTE.text) ? ROUTE : NONE;
   }
 
+  /** An entry's name with its kind's qualifier, unless it has one. A peer has none. */
+  public static String qualified(String entry, Kind kind) {
+    if (!kind.isStore() || !of(entry).equals(NONE)) {
+      return entry;
+    }
+    return (kind == Kind.TABLE ? TABLE : TOPIC).name(entry);
+  }
+
   /** A name without its qualifier. */
   public static String bare(String name) {
     return name.substring(of(name).text.length());

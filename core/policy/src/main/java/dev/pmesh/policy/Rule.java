@@ -1,5 +1,8 @@
 package dev.pmesh.policy;
 
+import static dev.pmesh.policy.Consent.AGGREGATES;
+import static dev.pmesh.policy.Consent.NONE;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,12 +102,19 @@ public sealed interface Rule {
   record Consent(boolean optIn, long maxAgeSeconds) implements Rule {}
 
   /** What names the member in a store or route: a column, the key, a header, or none. */
-  record Subject(String by) implements Rule {}
+  record Subject(String by) implements Rule {
+    /** Whether it says more than that the items are nobody's, or aggregates. */
+    public boolean namesAMember() {
+      return !by.equals(NONE) && !by.equals(AGGREGATES);
+    }
+  }
 
   /**
    * What the memory of some services may lack, since a source gained it after they had read. It
    * concerns their processes that began under a version before {@code since}. No text has this
    * rule: the roots add it.
+   *
+   * @param lacks if it has neither categories nor purposes, the data lacks its members
    */
   record Outdated(long since, List<String> services, Source lacks) implements Rule {}
 }

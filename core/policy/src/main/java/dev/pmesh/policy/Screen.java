@@ -88,13 +88,13 @@ public final class Screen {
     Consent.Standing now = consent.standing();
     for (int purpose : needed) {
       Consent.Asked asked = consent.asked.get(purpose);
-      if (subjects.named != null && !Consent.admitsAll(now.rolls[purpose], subjects.named)) {
+      if (!now.admitsNamed(purpose, subjects)) {
         return Consent.RULE + asked.purpose();
       }
       if (subjects.crowd && !subjects.isScreenedFor(asked.tag())) {
         return Consent.RULE + asked.purpose() + ": the data's members are unknown or unscreened";
       }
-      if (subjects.named == null && !subjects.isScreenedFor(now.marks[purpose])) {
+      if (subjects.isBatch() && !subjects.isScreenedFor(now.marks[purpose])) {
         return Consent.RULE + asked.purpose() + ": a member has chosen since the batch was read";
       }
       if (subjects.crowd

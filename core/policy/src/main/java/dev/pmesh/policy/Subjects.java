@@ -1,14 +1,16 @@
 package dev.pmesh.policy;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whose data something is: the part of a {@link Label} that consent is judged by.
  *
- * <p>Up to eight members are named, and each check asks what they say now. More are a <i>crowd</i>,
- * which is judged by its <i>screening</i>: the purposes that all of them allowed when their data
- * was read, and the time of the earliest such read. A join needs no policy.
+ * <p>Members are named, and each check asks what they say now. A label's bytes name eight at most,
+ * and a process keeps the names of 16,384. More are a <i>crowd</i>, which is judged by its
+ * <i>screening</i>: the purposes that all of them allowed when their data was read, and the time of
+ * the earliest such read. A join needs no policy, and never passes where a part of it is blocked.
  *
  * <p>A crowd is a <i>batch</i>, which any new choice ends, since it may hold one member's own data.
  * Only a traced total or the policy's word makes it an <i>aggregate</i>, which no withdrawal
@@ -16,15 +18,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subjects {
   static final int MAX_NAMED = 8;
+  static final int MAX_KEPT = 1 << 14;
 
   /** No member's data, such as a list of cities. */
-  public static final Subjects NOBODY = new Subjects(new long[0], false, new int[0], 0);
+  public static final Subjects NOBODY = new Subjects(new long[0], null, false, new int[0], 0);
 
   /** Anybody's. No purpose that needs consent admits it. */
-  public static final Subjects UNKNOWN = new Subjects(null, true, new int[0], 0);
+  public static final Subjects UNKNOWN = new Subjects(null, null, true, new int[0], 0);
 
-  /** In order. Null for a batch. */
+  /** In order. Null if they are over {@link #MAX_NAMED}. */
   final long @Nullable [] named;
+
+  /** Those who are too many for that. A batch has neither. */
+  final @Nullable Roster roster;
 
   final boolean crowd;
 
@@ -33,40 +39,81 @@ public final class Subjects {
 
   final long sinceSeconds;
 
-  private Subjects(long @Nullable [] named, boolean crowd, int[] screened, long sinceSeconds) {
+  /**
+   * The screening as a check last found it, so that a roster is gone through once an edition. It is
+   * true of the members whenever it was made, and so is no part of their identity.
+   */
+  private volatile int[] latest;
+
+  private Subjects(
+      long @Nullable [] named,
+      @Nullable Roster roster,
+      boolean crowd,
+      int[] screened,
+      long sinceSeconds) {
     this.named = named;
+    this.roster = roster;
     this.crowd = crowd;
     this.screened = screened;
     this.sinceSeconds = sinceSeconds;
+    this.latest = screened;
   }
 
   /** At least one member, or a crowd. */
   static Subjects of(long @Nullable [] named, boolean crowd, int[] screened, long sinceSeconds) {
-    boolean many = crowd || named == null;
-    if (screened.length == 0) {
-      return many ? UNKNOWN : new Subjects(named, false, screened, 0);
-    }
-    return new Subjects(named, many, screened, sinceSeconds);
+    return of(named, null, crowd || named == null, screened, sinceSeconds);
   }
 
-  /** Whether it is a screened crowd and names nobody. */
+  private static Subjects of(
+      long @Nullable [] named,
+      @Nullable Roster roster,
+      boolean crowd,
+      int[] screened,
+      long sinceSeconds) {
+    if (screened.length == 0) {
+      return crowd ? UNKNOWN : new Subjects(named, roster, false, screened, 0);
+    }
+    return new Subjects(named, roster, crowd, screened, sinceSeconds);
+  }
+
+  /** Whether its bytes are a screened crowd and name nobody. */
   public boolean isCrowd() {
-    return crowd && !isUnknown() && (named == null || named.length == 0);
+    return screened.length > 0 && (named == null || (crowd && named.length == 0));
   }
 
   /** Whether it names nobody and may be any one member's. More members add nothing to that. */
   public boolean isBatch() {
-    return named == null;
+    return named == null && roster == null;
+  }
+
+  /** Whether it names more members than its bytes can. */
+  public boolean isRoster() {
+    return roster != null;
   }
 
   /** The same, with a crowd taken for a batch. */
   public Subjects asBatch() {
-    return crowd && named != null ? of(null, true, screened, sinceSeconds) : this;
+    return crowd && !isBatch() ? of(null, true, screened, sinceSeconds) : this;
   }
 
   /** The same, with a batch taken for an aggregate. That lowers them. */
   public Subjects asAggregate() {
-    return named == null ? of(new long[0], true, screened, sinceSeconds) : this;
+    return isBatch() ? of(new long[0], true, screened, sinceSeconds) : this;
+  }
+
+  /** What a label's bytes can say of them: a roster becomes a batch. */
+  Subjects portable() {
+    // An aggregate that is taken for a batch must keep the choices under which it was read.
+    return roster == null ? this : of(null, true, crowd ? screened : latest, sinceSeconds);
+  }
+
+  /** Notes the screening that all of the roster have now. */
+  void found(int[] screening) {
+    latest = screening;
+  }
+
+  boolean wasFoundWith(int tag) {
+    return Arrays.binarySearch(latest, tag) >= 0;
   }
 
   boolean isNobody() {
@@ -85,34 +132,47 @@ public final class Subjects {
     if (other.covers(this)) {
       return other;
     }
+    if (isBatch() || other.isBatch()) {
+      return portable().with(other.portable(), null, null);
+    }
+    long[] few = named == null || other.named == null ? null : Roster.union(named, other.named);
+    if (few != null && few.length <= MAX_NAMED) {
+      return with(other, few, null);
+    }
+    Roster all = everybody().union(other.everybody());
+    Subjects both = with(other, null, all);
+    if (both.roster != null) {
+      both.latest = common(latest, other.latest);
+    }
+    return all.size > MAX_KEPT ? both.portable() : both;
+  }
+
+  private Roster everybody() {
+    return roster != null ? roster : Roster.of(Objects.requireNonNull(named));
+  }
+
+  private Subjects with(Subjects other, long @Nullable [] few, @Nullable Roster many) {
     return of(
-        union(named, other.named),
+        few,
+        many,
         crowd || other.crowd,
-        Arrays.equals(screened, other.screened)
-            ? screened
-            : Arrays.stream(screened).filter(other::isScreenedFor).toArray(),
+        common(screened, other.screened),
         Math.min(sinceSeconds, other.sinceSeconds));
   }
 
-  private static long @Nullable [] union(long @Nullable [] some, long @Nullable [] others) {
-    if (some == null || others == null) {
-      return null;
-    }
-    long[] all = Arrays.copyOf(some, some.length + others.length);
-    int size = some.length;
-    for (long member : others) {
-      if (Arrays.binarySearch(some, member) < 0) {
-        all[size++] = member;
-      }
-    }
-    Arrays.sort(all, 0, size);
-    return size > MAX_NAMED ? null : Arrays.copyOf(all, size);
+  private static int[] common(int[] some, int[] others) {
+    return Arrays.equals(some, others)
+        ? some
+        : Arrays.stream(some).filter(tag -> Arrays.binarySearch(others, tag) >= 0).toArray();
   }
 
   /** Whether joining the other changes nothing. */
   public boolean covers(Subjects other) {
     if (other.isNobody() || isUnknown()) {
       return true;
+    }
+    if (isBatch() && other.roster != null) {
+      return covers(other.portable());
     }
     if (isNobody() || (other.crowd && !crowd) || sinceSeconds > other.sinceSeconds) {
       return false;
@@ -122,15 +182,20 @@ public final class Subjects {
         return false;
       }
     }
-    if (named == null || other.named == null) {
-      return named == null;
+    if (isBatch() || other.named == null) {
+      return isBatch()
+          || (roster != null && other.roster != null && roster.containsAll(other.roster));
     }
     for (long member : other.named) {
-      if (Arrays.binarySearch(named, member) < 0) {
+      if (!names(member)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean names(long member) {
+    return named != null ? Arrays.binarySearch(named, member) >= 0 : everybody().contains(member);
   }
 
   boolean isScreenedFor(int tag) {
@@ -143,12 +208,14 @@ public final class Subjects {
         && crowd == subjects.crowd
         && sinceSeconds == subjects.sinceSeconds
         && Arrays.equals(named, subjects.named)
+        && Objects.equals(roster, subjects.roster)
         && Arrays.equals(screened, subjects.screened);
   }
 
   @Override
   public int hashCode() {
-    return (Arrays.hashCode(named) * 31 + Arrays.hashCode(screened)) * 31
+    return ((Arrays.hashCode(named) + Objects.hashCode(roster)) * 31 + Arrays.hashCode(screened))
+            * 31
         + Long.hashCode(sinceSeconds);
   }
 
@@ -158,7 +225,7 @@ public final class Subjects {
     if (isUnknown()) {
       return "unknown members";
     }
-    int count = named == null ? 0 : named.length;
-    return isCrowd() ? "a crowd" : count + " named" + (crowd ? " and a crowd" : "");
+    int count = named != null ? named.length : roster != null ? roster.size : 0;
+    return crowd && count == 0 ? "a crowd" : count + " named" + (crowd ? " and a crowd" : "");
   }
 }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConsentTest {
   private static final String TEXT =
@@ -59,6 +61,20 @@ class ConsentTest {
     Label readMeanwhile = of(7);
     choose(Choice.grant("7", "ads"));
     assertThat(reaches("ads", hers.join(readMeanwhile))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ads, ads.targeting", "ads.targeting, ads"})
+  void aWithdrawalBindsThePurposeThatTakesItsPlaceUntilSheGrantsThat(String former, String heir) {
+    choose(Choice.grant("7", heir), Choice.withdraw("7", former));
+    policy = edited("{ads: opt>{" + heir + ": opt").inForce(9, policy.choices());
+    assertThat(List.of(of(7), of(8))).map(l -> reaches("ads", l)).containsExactly(false, true);
+    assertThat(policy.consent().screenFor(List.of("ads")).exceptions()).containsExactly(7);
+    assertThat(policy.consent().hasChosen(7, heir)).isTrue();
+    choose(Choice.grant("7", heir));
+    assertThat(reaches("ads", of(7))).isTrue();
+    choose(Choice.withdraw("7", former));
+    assertThat(reaches("ads", of(7))).isFalse();
   }
 
   @Test
@@ -113,7 +129,7 @@ class ConsentTest {
     long[] nine = LongStream.range(0, 9).toArray();
     choose(Choice.withdraw("20", "ads"), Choice.withdraw("21", "ads"));
     choose(Choice.grant("21", "ads"));
-    Label batch = of(nine);
+    Label batch = of(nine).portable();
     choose(Choice.withdraw("3", "training"));
     var sent = ByteBuffer.wrap(policy.choices().deltaFrom(Choices.NONE));
     policy = policy.compiled().inForce(policy.edition(), Choices.NONE.applyDelta(sent));
@@ -234,7 +250,7 @@ class ConsentTest {
       for (long key : keys) {
         assertThat(copy.of(key, "ads").orElse(null)).isEqualTo(model.get(key));
       }
-      assertThat(copy.roll("ads", true).candidates().count())
+      assertThat(copy.roll("ads", true, List.of("ads")).candidates().count())
           .isEqualTo(model.values().stream().filter(Choice.Action.GRANT::equals).count());
     }
   }

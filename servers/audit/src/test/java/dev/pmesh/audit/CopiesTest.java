@@ -61,6 +61,27 @@ class CopiesTest {
           "surveys", List.of("surveys.answer"), "surveys", Label.PUBLIC, Outcome.LISTED, 1);
 
   @Test
+  void whatWasReadAsNobodysHasUnknownMembersOnceItsTableNamesThem() {
+    List<FlowCount> flows = List.of(read("t_swipes", "app", ""));
+    Evidence evidence = evidence(flows, List.of(), running("app", 1, 0), running("ads", 1, 0));
+    for (String entry : List.of("t_swipes: id", "'t_*': id", "t_swipes: none", "t_other: id")) {
+      Policy next = POLICY.next(TEXT + "consent: {ads: opt_out}\nsubjects: {" + entry + "}");
+      List<Debt> debts = List.of(new Debt(Growth.between(POLICY, next), List.of()));
+      var found = CopyFinder.find(debts, POLICY, next, evidence, List.of(POLICY));
+      Policy labelled = Policy.decode(next.outdating(found.outdated()).encode());
+      boolean named = !entry.contains("none") && !entry.contains("other");
+      assertThat(labelled.lackedBy("app", 1))
+          .as(entry)
+          .isEqualTo(named ? Growth.MEMBERS : Label.PUBLIC);
+      assertThat(labelled.lackedBy("ads", 1)).isEqualTo(Label.PUBLIC);
+      assertThat(
+              CopyFinder.find(debts, labelled, labelled, evidence, List.of(POLICY, labelled))
+                  .outdated())
+          .isEmpty();
+    }
+  }
+
+  @Test
   void dataIsFollowedThroughServicesAndStoresButNotPastASink() {
     List<FlowCount> flows =
         List.of(

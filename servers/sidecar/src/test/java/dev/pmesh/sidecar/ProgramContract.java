@@ -26,4 +26,11 @@ abstract class ProgramContract extends TransferContract {
     kind = "service, stateless: true";
     super.aWithdrawalStopsOneMembersDataInFlightAndInCaches();
   }
+
+  @Test
+  @Override
+  protected void dataOfManyMembersIsStoppedByTheirOwnWithdrawalsAlone() throws Exception {
+    kind = "service, stateless: true";
+    super.dataOfManyMembersIsStoppedByTheirOwnWithdrawalsAlone();
+  }
 }

@@ -166,4 +166,9 @@ class SidecarKafkaContractTest extends HopContract {
   protected String moreDestinations() {
     return Broker.TOPICS;
   }
+
+  @Override
+  protected boolean carriesManyMembers() {
+    return false;
+  }
 }

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -351,9 +352,35 @@ public abstract class TransferContract {
     assertThat(blocksAt(RANKER)).extracting(AuditEvent::rule).containsOnly("consent/ranking");
   }
 
+  @Test
+  protected void dataOfManyMembersIsStoppedByTheirOwnWithdrawalsAlone() throws Exception {
+    mesh.apply(policy("matchmaking, ranking") + "consent: {ranking: opt_out}");
+    for (int count : new int[] {9, 3000}) {
+      Label all = Label.joinAll(IntStream.range(0, count).mapToObj(sender.consent()::of).toList());
+      mesh.withdraw(count - 1, "ranking");
+      assertOutcome(BlockedException.class, () -> of(all, () -> transfer(RANKER, "with hers")));
+      mesh.grant(count - 1, "ranking");
+      mesh.withdraw(10_000 + count, "ranking");
+      if (carriesManyMembers()) {
+        of(all, () -> transfer(RANKER, "of " + count));
+        awaitArrival(RANKER, "of " + count);
+      }
+    }
+    awaitBlockAt(RANKER);
+    assertOnlyTheAllowedFlowArrives(RANKER, "with hers");
+  }
+
+  /** Whether a transfer can be of over eight members. A stored item has unknown ones then. */
+  protected boolean carriesManyMembers() {
+    return carriesMembers();
+  }
+
   private void ofMember(int member, Step step) throws Exception {
-    Label hers = religion().about(sender.consent().of(member).subjects());
-    try (Scope scope = sender.enter("entry", hers)) {
+    of(sender.consent().of(member), step);
+  }
+
+  private void of(Label members, Step step) throws Exception {
+    try (Scope scope = sender.enter("entry", religion().about(members.subjects()))) {
       step.run();
     }
   }

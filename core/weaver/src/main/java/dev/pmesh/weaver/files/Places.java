@@ -3,7 +3,6 @@ package dev.pmesh.weaver.files;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +92,9 @@ public final class Places {
     return places == null ? null : places.labelOf(absolute(path), Contents.key(path));
   }
 
-  /** What a file's places restrict it to, by any of its names. Null if it is in none. */
+  /** The label of a file with no stamp, by any of its names. Null if it is in no place. */
   @Nullable Label labelOf(String given, String real) {
-    return labelOf(given, real, place -> true);
+    return labelOf(given, real, false);
   }
 
   /** As {@link #ofAnyFile(String, String)}, under the present policy. */
@@ -107,11 +105,10 @@ public final class Places {
 
   /** What a file's places restrict it to even if it has a stamp. */
   Label ofAnyFile(String given, String real) {
-    return Objects.requireNonNullElse(
-        labelOf(given, real, place -> !place.stateless()), Label.PUBLIC);
+    return Objects.requireNonNullElse(labelOf(given, real, true), Label.PUBLIC);
   }
 
-  private @Nullable Label labelOf(String given, String real, Predicate<Destination> counts) {
+  private @Nullable Label labelOf(String given, String real, boolean stamped) {
     Set<String> names = new HashSet<>(otherNames(real));
     names.addAll(List.of(given, real));
     Label all = null;
@@ -119,13 +116,11 @@ public final class Places {
       String entry = Exits.entry(policy, SCHEME + name).orElse(null);
       List<String> purposes = entry == null ? List.of() : policy.destination(entry).purposes();
       if (entry != null
-          && counts.test(policy.destination(entry))
+          && !(stamped && policy.destination(entry).stateless())
           && !purposes.isEmpty()
           && !isOfTheSystem(real, pathOf(entry))) {
-        Label here =
-            policy.destination(entry).observes()
-                ? policy.anything()
-                : policy.label(List.of(), purposes);
+        Label here = policy.ofUnstampedFile(purposes, policy.destination(entry).observes());
+        here = stamped ? here : policy.consent().ofUnknownMembers(entry, here);
         all = all == null ? here : all.join(here);
       }
     }

@@ -73,6 +73,23 @@ class ForeignFilesTest {
   }
 
   @Test
+  void aCopyHasUnknownMembersUnlessItsPlaceHasNone() throws Exception {
+    String place = "file:" + ads + "/*";
+    String policy = GuardedProcess.policy(place, "ads") + "consent: {ads: opt_out}\n";
+    app.mesh.apply(policy);
+    Path original = ads.resolve("original");
+    Path copy = ads.resolve("copy");
+    app.inPublic(() -> Files.writeString(original, "Oslo"));
+    assertThat(new ProcessBuilder("cp", "" + original, "" + copy).start().waitFor()).isZero();
+    var gate = app.enforcer.gate();
+    var sink = gate.target("file:" + copy);
+    assertThat(gate.allows(gate.policy(), labelOf(original), sink)).isTrue();
+    assertThat(gate.allows(gate.policy(), labelOf(copy), sink)).isFalse();
+    app.mesh.apply(policy + "subjects: {'" + place + "': none}");
+    assertThat(gate.allows(gate.policy(), labelOf(copy), sink)).isTrue();
+  }
+
+  @Test
   void aCopyServesOnlyThePurposesOfItsPlace() throws Exception {
     Path copy = copyOfAFaith();
     assertThat(labelOf(copy)).isEqualTo(forMatchmaking);

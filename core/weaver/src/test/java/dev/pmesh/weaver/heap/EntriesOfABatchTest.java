@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a request leaves in memory that has read more members than a label names. */
 class EntriesOfABatchTest extends MeshFixture {
@@ -24,6 +26,24 @@ class EntriesOfABatchTest extends MeshFixture {
   @BeforeEach
   void askConsent() {
     mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {home: none}\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9, 3000})
+  void entriesOfOneMemberEachGoOnTogetherUntilOneOfThemWithdraws(int members) {
+    Map<Integer, String> cache = Caffeine.newBuilder().<Integer, String>build().asMap();
+    for (int id = 100; id < 100 + members; id++) {
+      try (Scope request = enforcer.enter("home", enforcer.consent().of(id))) {
+        cache.put(id, "of " + id);
+      }
+    }
+    Supplier<?> all = () -> IntStream.range(100, 100 + members).mapToObj(cache::get).toList();
+    mesh.withdraw(99, "ads");
+    assertThat(reachesAds(enforcer, 0, all)).isTrue();
+    mesh.withdraw(100, "ads");
+    assertThat(reachesAds(enforcer, 0, all)).isFalse();
+    mesh.grant(100, "ads");
+    assertThat(reachesAds(enforcer, 0, all)).isTrue();
   }
 
   @Test
@@ -67,7 +87,7 @@ class EntriesOfABatchTest extends MeshFixture {
         IntStream.range(0, 9).forEach(id -> Zone.current().join(enforcer.consent().of(id), "rows"));
         assertThat(
                 enforcer
-                    .declassify("order", () -> Zone.current().label().subjects().isBatch())
+                    .declassify("order", () -> Zone.current().label().subjects().isRoster())
                     .open())
             .isEqualTo(entry.isEmpty());
       }

@@ -98,6 +98,9 @@ public final class CopyFinder {
 
   /** What {@link EarlierCopies} calls one part of a label. */
   public static String category(Policy policy, Label part) {
+    if (part.equals(Growth.MEMBERS)) {
+      return "unknown members";
+    }
     return policy
         .purposes(part)
         .map(names -> "purposes " + names)
@@ -136,7 +139,9 @@ public final class CopyFinder {
         gapsWaived |= waiver.getUnrecorded();
       }
     }
-    Lineage.Spread spread = lineage.spread(part);
+    // Recorded flows name no members, so those are followed as a part that no flow has.
+    Lineage.Spread spread =
+        lineage.spread(part.equals(Growth.MEMBERS) ? next.label(List.of(), List.of()) : part);
     spread.addSources(sources);
     Set<String> passed = new HashSet<>();
     for (String place : spread.reached()) {
@@ -171,6 +176,9 @@ public final class CopyFinder {
   }
 
   private void note(String store, Label part, String category, boolean waived) {
+    if (part.equals(Growth.MEMBERS)) {
+      return; // A store's own entry in subjects says whose its data is.
+    }
     boolean labelled = next.source(store).filter(label -> label.covers(part)).isPresent();
     State state = labelled ? State.LABELLED : waived ? State.WAIVED : State.OPEN;
     note(states, store, category, state);

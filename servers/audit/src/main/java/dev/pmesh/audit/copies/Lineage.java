@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.audit.FlowCount;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The recorded flows as a graph. Labels name no sources, so it tells where data may have gone, and
@@ -89,7 +91,17 @@ public final class Lineage {
 
     /** Adds all that left these sources. */
     public void addSources(List<String> sources) {
-      follow(sources.stream().map(source -> new Arrival(source, Label.PUBLIC)).toList());
+      follow(
+          sources.stream()
+              .flatMap(this::named)
+              .map(source -> new Arrival(source, Label.PUBLIC))
+              .toList());
+    }
+
+    private Stream<String> named(String entry) {
+      return entry.endsWith(Names.STAR)
+          ? leaving.keySet().stream().filter(name -> Names.standsFor(entry, name))
+          : Stream.of(entry);
     }
 
     /** Adds what a service had under a label. */

@@ -46,7 +46,7 @@ record MemberReports(Consensus consensus, Credentials credentials) {
           .addStandingsBuilder()
           .setPurpose(purpose)
           .setAllowed(policy.consent().screenFor(List.of(purpose)).admits(member))
-          .setChosen(policy.choices().of(member, purpose).isPresent());
+          .setChosen(policy.consent().hasChosen(member, purpose));
     }
     policy
         .rules()

@@ -2,6 +2,7 @@ package dev.pmesh.cli.control;
 
 import dev.pmesh.cli.Output;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Ids;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.ConsentClient;
 import java.util.List;
@@ -20,8 +21,8 @@ public abstract class ChoiceCommand extends AdminCommand {
       description = "Keep a member's data from a purpose. Returns once every enforcer does.")
   public static final class Withdraw extends ChoiceCommand {
     @Override
-    Choice choice(String member, String purpose) {
-      return Choice.withdraw(member, purpose);
+    Choice choice(Ids ids, String member, String purpose) {
+      return ids.withdraw(member, purpose);
     }
   }
 
@@ -29,8 +30,8 @@ public abstract class ChoiceCommand extends AdminCommand {
   @Command(name = "grant", description = "Let a member's data go to a purpose.")
   public static final class Grant extends ChoiceCommand {
     @Override
-    Choice choice(String member, String purpose) {
-      return Choice.grant(member, purpose);
+    Choice choice(Ids ids, String member, String purpose) {
+      return ids.grant(member, purpose);
     }
   }
 
@@ -42,11 +43,11 @@ public abstract class ChoiceCommand extends AdminCommand {
 
   @Mixin private MemberIds ids;
 
-  abstract Choice choice(String member, String purpose);
+  abstract Choice choice(Ids ids, String member, String purpose);
 
   @Override
   int run(AdminClient admin) {
-    Choice choice = choice(ids.checked(member), purpose);
+    Choice choice = choice(ids.reading(), member, purpose);
     ConsentClient consent = admin.consent();
     long edition = consent.commit(List.of(choice));
     long start = System.nanoTime();

@@ -35,9 +35,13 @@ record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
     long row = 1;
     long count = 0;
     try (MappingIterator<String[]> rows = reader.readValues(file.toFile())) {
-      int[] at = positions(rows.hasNextValue() ? rows.nextValue() : new String[0]);
+      String[] header = rows.hasNextValue() ? rows.nextValue() : new String[0];
+      int[] at = positions(header);
       for (row = 2; rows.hasNextValue(); row++) {
         String[] cells = rows.nextValue();
+        if (!Arrays.stream(cells).skip(header.length).allMatch(String::isEmpty)) {
+          throw new IllegalArgumentException("it has more columns than the first row names");
+        }
         if (!Arrays.stream(cells).allMatch(String::isEmpty)) {
           out.accept(choice(cells, at));
           count++;
@@ -62,11 +66,11 @@ record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
     if (Arrays.stream(at).anyMatch(position -> position >= cells.length)) {
       throw new IllegalArgumentException("it has too few columns");
     }
-    String member = ids.checked(cells[at[0]]);
+    String member = cells[at[0]];
     Choice choice =
         switch (cells[at[2]].toLowerCase(Locale.ROOT)) {
-          case "grant" -> Choice.grant(member, cells[at[1]]);
-          case "withdraw" -> Choice.withdraw(member, cells[at[1]]);
+          case "grant" -> ids.reading().grant(member, cells[at[1]]);
+          case "withdraw" -> ids.reading().withdraw(member, cells[at[1]]);
           default ->
               throw new IllegalArgumentException(
                   "the choice is grant or withdraw, not '" + Output.printable(cells[at[2]]) + "'");

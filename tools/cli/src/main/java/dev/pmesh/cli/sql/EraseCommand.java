@@ -46,14 +46,14 @@ public final class EraseCommand implements Subcommand {
 
   @Override
   public Integer call() {
-    String member = whom.member == null ? null : ids.checked(whom.member);
+    String member = whom.member;
+    Choice erasure = member == null ? null : ids.reading().erase(member);
     Set<String> lookalikes = new TreeSet<>();
     MembersRows.Found erased;
     try (Decisions admin = new Decisions(control)) {
       ConsentClient consent = admin.consent();
-      if (member != null) {
-        consent.fence(
-            consent.commit(List.of(Choice.erase(member))), new FenceNotes(output, "the erasure"));
+      if (erasure != null) {
+        consent.fence(consent.commit(List.of(erasure)), new FenceNotes(output, "the erasure"));
       }
       erased =
           databases.visit(

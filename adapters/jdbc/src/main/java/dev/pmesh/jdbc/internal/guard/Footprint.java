@@ -54,6 +54,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
    * @param whose under such a policy, the columns that name members
    * @param impersonal and the tables that hold no member's data
    * @param aggregates and those whose rows are each made of many members' data
+   * @param unnamed and those whose entry gives no column that can name a member
    */
   record Sources(
       List<Label> fixed,
@@ -63,7 +64,8 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
       Label all,
       Map<Table, Whose> whose,
       Set<Table> impersonal,
-      Set<Table> aggregates) {
+      Set<Table> aggregates,
+      Set<Table> unnamed) {
 
     /** Whether none of its tables can have an erased member's rows from a restore. */
     boolean areSwept() {
@@ -81,6 +83,8 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
         return stored.about(Subjects.NOBODY);
       } else if (whose.containsKey(table)) {
         return stored.about(attribution.of(table));
+      } else if (unnamed.contains(table)) {
+        return stored.about(attribution.others());
       }
       Subjects own = stored.subjects();
       return stored.about(aggregates.contains(table) ? own.asAggregate() : own.asBatch());
@@ -258,6 +262,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     Map<Table, Whose> whose = new HashMap<>();
     Set<Table> impersonal = new HashSet<>();
     Set<Table> aggregates = new HashSet<>();
+    Set<Table> unnamed = new HashSet<>();
     for (Table table : policy.consent().isUsed() ? relations : List.<Table>of()) {
       Whose column = Whose.of(policy, table);
       String by = policy.consent().subject(table.qualifiedName()).orElse("");
@@ -267,17 +272,28 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
         aggregates.add(table);
       } else if (by.equals(Consent.NONE)) {
         impersonal.add(table);
+      } else if (!by.isEmpty()) {
+        unnamed.add(table);
       }
     }
-    // A view's data is that of the members in its tables.
+    // A view's data is that of the members in its tables, so its own entry needs theirs.
+    if (!inputs.isEmpty()) {
+      ofViews = Whose.nobodys(policy, ofViews);
+    }
+    if (views.stream().anyMatch(view -> whose.containsKey(view) || unnamed.contains(view))
+        && inputs.stream()
+            .anyMatch(input -> policy.consent().subject(input.table().qualifiedName()).isEmpty())) {
+      ofViews = ofViews.about(Subjects.UNKNOWN);
+    }
     return new Sources(
         fixed,
         sourced,
-        inputs.isEmpty() ? ofViews : Whose.nobodys(policy, ofViews),
+        ofViews,
         Whose.nobodys(policy, columns),
         Whose.nobodys(policy, Label.joinAll(fixed).join(ofViews)),
         Map.copyOf(whose),
         Set.copyOf(impersonal),
-        Set.copyOf(aggregates));
+        Set.copyOf(aggregates),
+        Set.copyOf(unnamed));
   }
 }

@@ -44,7 +44,8 @@ public final class LabelHeader {
       Topic topic,
       Label label,
       Policy policy) {
-    Stamp stamp = Stamp.of(topic, topic.under(policy).stored(label), policy.meaning(label));
+    Stamp stamp =
+        Stamp.of(topic, topic.under(policy).stored(label, headers), policy.meaning(label));
     headers.add(NAME, stamp.header(key, value, others(FetchedHeaders.all(headers))));
   }
 

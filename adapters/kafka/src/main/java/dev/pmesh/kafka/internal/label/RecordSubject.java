@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * or in another encoding is unknown.
  */
 public record RecordSubject(Consent consent, String by) {
+  /** The header of a dead letter that stands for a record, and has a key of its own. */
+  public static final String OMITTED = "pmesh.omitted";
+
+  /** Whether only its label can say whose a record is. */
+  boolean isLeftToTheLabel(Headers headers) {
+    return !by.equals(Consent.NONE) && headers.lastHeader(OMITTED) != null;
+  }
 
   Subjects of(byte @Nullable [] key, Headers headers) {
     return switch (by) {
@@ -50,7 +57,6 @@ public record RecordSubject(Consent consent, String by) {
   }
 
   private Subjects ofText(byte @Nullable [] bytes) {
-    String id = bytes == null ? "" : new String(bytes, UTF_8);
-    return Members.isId(id) ? consent.of(Members.key(id)) : Subjects.UNKNOWN;
+    return bytes == null ? Subjects.UNKNOWN : consent.of(new String(bytes, UTF_8));
   }
 }

@@ -52,7 +52,12 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
     /** The label under which a record is read: its own, and the topic's. */
     public Label onRead(Label own, byte @Nullable [] key, Headers headers) {
       Label label = source == null ? own : own.join(source);
+      if (subject != null && subject.isLeftToTheLabel(headers)) {
+        Subjects kept = consent.again(own.subjects());
+        return label.about(kept.equals(Subjects.NOBODY) ? Subjects.UNKNOWN : kept);
+      }
       if (subject == null && consent.isUsed()) {
+        label = aggregates && source != null ? Consent.covering(source, own) : label;
         label = label.about(consent.again(label.subjects()));
       }
       return onWrite(label, key, headers);
@@ -60,15 +65,21 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
 
     /** The label under which a record is checked. It is its member's, whoever writes it. */
     public Label onWrite(Label writers, byte @Nullable [] key, Headers headers) {
-      if (subject == null) {
-        return aggregates ? writers.about(writers.subjects().asAggregate()) : writers.singledOut();
+      if (aggregates) {
+        return writers.about(consent.aggregate(writers.subjects()));
       }
-      return writers.about(subject.of(key, headers));
+      return subject == null || subject.isLeftToTheLabel(headers)
+          ? writers.portable().singledOut()
+          : writers.about(subject.of(key, headers));
     }
 
     /** What a record's header holds of a label. Readers find a named member by themselves. */
     public Label stored(Label label) {
       return subject == null ? label : label.withoutSubjects();
+    }
+
+    Label stored(Label label, Headers headers) {
+      return subject != null && subject.isLeftToTheLabel(headers) ? label : stored(label);
     }
 
     /** The label under which the commit of records is checked. Their members were at the write. */

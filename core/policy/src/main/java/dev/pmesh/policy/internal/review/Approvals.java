@@ -1,6 +1,7 @@
 package dev.pmesh.policy.internal.review;
 
 import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
@@ -98,7 +99,7 @@ public final class Approvals {
     Predicate<String> opened = purpose -> is.permits(name, purpose) && !was.permits(name, purpose);
     purposesThat(opened).ifPresent(list -> ask(old.owner(), name + " may now go to " + list));
     for (String raw : declassifiedInto(name)) {
-      purposesThat(opened.and(purpose -> !was.permits(raw, purpose)))
+      purposesThat(opened.and(purpose -> !was.permits(raw, purpose) || isCombined(raw)))
           .ifPresent(list -> askAboutDeclassified(raw, name, list));
     }
     purposesThat(opened.negate().and(purpose -> old.bars(purpose) && !now.bars(purpose)))
@@ -134,8 +135,11 @@ public final class Approvals {
         .filter(rule -> rule.remove().containsAll(now.remove()))
         .filter(rule -> now.add().containsAll(rule.add()))
         .isEmpty()) {
-      askOwnersOf(
-          now.remove(), "declassifier " + name + (old.isEmpty() ? " is new" : " is widened"));
+      String reason = "declassifier " + name + (old.isEmpty() ? " is new" : " is widened");
+      askOwnersBehind(now.remove(), reason);
+      if (asksConsent() && is.subjects().find(name).isPresent()) {
+        askEveryOwner(reason + ", and may make aggregates");
+      }
     }
   }
 
@@ -214,11 +218,12 @@ public final class Approvals {
     for (Regions.Region region : Regions.of(before, after)) {
       Rule.Place now = region.after().orElse(null);
       if (region.opensToObservers(after)) {
-        askAboutObserving(
-            declared,
+        askOwnersOf(
+            restricted(),
             region.describe()
                 + " is no longer listed, so a service that only observes may send it anything");
       }
+      unstampedFiles(region);
       if (now == null || region.before().equals(region.after())) {
         continue;
       }
@@ -233,12 +238,13 @@ public final class Approvals {
           askOwnersOf(List.of(category), category + " may now go to " + where);
           declassifiedInto(category).stream()
               .filter(raw -> !gained.contains(raw))
-              .filter(raw -> !admits(region.under(after), after.label(List.of(raw))))
+              .filter(
+                  raw -> isCombined(raw) || !admits(region.under(after), after.label(List.of(raw))))
               .forEach(raw -> askAboutDeclassified(raw, category, where));
         }
       }
       memory(region, now);
-      observing(region, now, declared);
+      observing(region, now);
       declared.forEach(source -> declaredPurposes(source, region, gained, where));
       List<String> oldPurposes = region.before().map(Rule.Place::purposes).orElse(List.of());
       was.combinations().rules().stream()
@@ -246,6 +252,28 @@ public final class Approvals {
           .forEach(rule -> askAbout(rule, " may now go to " + where));
     }
     was.destinations().forEach(this::compaction);
+  }
+
+  /**
+   * A file with no stamp is known only by its place's entry, and an earlier version may have let it
+   * in.
+   */
+  private void unstampedFiles(Regions.Region region) {
+    if (!ofUnstampedFile(region.after()).covers(ofUnstampedFile(region.before()))) {
+      region.names().stream()
+          .filter(name -> name.startsWith("file:"))
+          .findFirst()
+          .ifPresent(
+              name ->
+                  askOwnersOf(restricted(), "what was copied to " + name + " may now go further"));
+    }
+  }
+
+  private Label ofUnstampedFile(Optional<Rule.Place> place) {
+    return place
+        .filter(listed -> listed.kind() == Kind.SINK)
+        .map(listed -> after.ofUnstampedFile(listed.purposes(), listed.observe()))
+        .orElse(Label.PUBLIC);
   }
 
   /**
@@ -267,19 +295,13 @@ public final class Approvals {
     }
   }
 
-  private void observing(Regions.Region region, Rule.Place now, List<Rule.Source> declared) {
+  private void observing(Regions.Region region, Rule.Place now) {
     Destination old = region.under(before);
     if (now.observe()
         && !(old.observes() && old.kind() == now.kind() && old.purposes().equals(now.purposes()))) {
-      askAboutObserving(
-          declared, region.describe() + " only observes, and lets through what it would block");
+      askOwnersOf(
+          restricted(), region.describe() + " only observes, and lets through what it would block");
     }
-  }
-
-  /** Declared purposes do not hold there either. */
-  private void askAboutObserving(List<Rule.Source> declared, String reason) {
-    askOwnersOf(restricted(), reason);
-    declared.forEach(source -> askOwnersOf(source.categories(), reason));
   }
 
   /** Data that was collected for other purposes was kept out, whatever its categories permit. */
@@ -335,16 +357,33 @@ public final class Approvals {
     }
   }
 
+  /** The categories that would gain something by losing their label. */
   private List<String> restricted() {
-    return was.categories().names().stream().filter(this::isRestricted).toList();
+    Set<String> declared =
+        was.sources().rules().stream()
+            .filter(source -> source.purposes() != null)
+            .flatMap(source -> source.categories().stream())
+            .collect(Collectors.toSet());
+    return was.categories().names().stream()
+        .filter(name -> declared.contains(name) || isRestricted(name))
+        .toList();
   }
 
   /** The owner of a category that may go anywhere has no say in which destinations exist. */
   private boolean isRestricted(String category) {
-    return purposes.stream().anyMatch(purpose -> !was.permits(category, purpose))
-        || was.combinations().rules().stream()
-            .flatMap(rule -> rule.allOf().stream())
-            .anyMatch(root -> Names.within(category, root));
+    return asksConsent()
+        || purposes.stream().anyMatch(purpose -> !was.permits(category, purpose))
+        || isCombined(category);
+  }
+
+  private boolean asksConsent() {
+    return !was.consent().names().isEmpty();
+  }
+
+  private boolean isCombined(String category) {
+    return was.combinations().rules().stream()
+        .flatMap(rule -> rule.allOf().stream())
+        .anyMatch(root -> Names.within(category, root));
   }
 
   private static boolean anyWithin(List<String> names, String root) {
@@ -364,7 +403,20 @@ public final class Approvals {
 
   private void askAbout(Rule.Combination rule, String what) {
     String reason = String.join(" with ", rule.allOf()) + what;
-    rule.allOf().forEach(root -> askOwnersOf(was.subtree(root), reason));
+    rule.allOf().forEach(root -> askOwnersBehind(was.subtree(root), reason));
+  }
+
+  /** Also asks about all that is declassified into the categories. */
+  private void askOwnersBehind(List<String> categories, String reason) {
+    askOwnersOf(categories, reason);
+    for (String result : categories) {
+      declassifiedInto(result).stream()
+          .filter(raw -> !categories.contains(raw))
+          .forEach(
+              raw ->
+                  askOwnersOf(
+                      List.of(raw), raw + " is declassified to " + result + ", and " + reason));
+    }
   }
 
   /** A category that the policy in force lacks is in no label yet, so it needs nobody. */

@@ -36,7 +36,16 @@ final class ConsentChanges {
   private void purpose(String name, Rule.Consent old) {
     Rule.Consent now = is.consent().find(name).orElse(null);
     if (now == null) {
-      found.add(name + " no longer needs consent");
+      List<String> heirs =
+          is.consent().names().stream().filter(other -> Names.hits(List.of(name), other)).toList();
+      found.add(
+          heirs.isEmpty()
+              ? name + " no longer needs consent"
+              : "consent to "
+                  + name
+                  + " is now asked only as "
+                  + heirs
+                  + ", which its withdrawals bind");
     } else if (old.optIn() && !now.optIn()) {
       found.add(name + " now takes members who have not chosen");
     } else if (now.maxAgeSeconds() > old.maxAgeSeconds()) {

@@ -1,8 +1,12 @@
 package dev.pmesh.policy.internal.review;
 
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.Rules;
+import dev.pmesh.policy.Subjects;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +20,8 @@ import java.util.stream.Stream;
  * @param sources for each {@linkplain Label#parts part} of a label, the sources that gain it
  */
 public record Growth(Map<Label, List<String>> sources) {
+  /** The part that a source gains when what passed for nobody's data becomes its members'. */
+  public static final Label MEMBERS = Label.PUBLIC.about(Subjects.UNKNOWN);
 
   /** Compares a policy with one made from it. Before the first policy there was no data. */
   public static Growth between(Policy before, Policy after) {
@@ -36,7 +42,29 @@ public record Growth(Map<Label, List<String>> sources) {
                 }
               });
     }
+    List<String> attributed =
+        Stream.of(before, after)
+            .flatMap(policy -> policy.rules().subjects().names().stream())
+            .distinct()
+            .filter(
+                name -> before.version() > 0 && isNobodys(before, name) && !isNobodys(after, name))
+            .toList();
+    if (!attributed.isEmpty()) {
+      sources.put(MEMBERS, attributed);
+    }
     return new Growth(sources);
+  }
+
+  private static boolean isNobodys(Policy policy, String entry) {
+    Rules rules = policy.rules();
+    String name = Qualifier.qualified(entry, policy.destination(entry).kind());
+    return rules
+        .subjectOf(name)
+        .filter(
+            subject ->
+                !rules.consent().names().isEmpty() && !subject.by().equals(Consent.AGGREGATES))
+        .map(subject -> !subject.namesAMember())
+        .orElseGet(() -> policy.source(name).orElse(Label.PUBLIC).categoryIds().isEmpty());
   }
 
   /** Each source that gains something. */

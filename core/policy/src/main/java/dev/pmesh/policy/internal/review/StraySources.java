@@ -169,8 +169,7 @@ public final class StraySources {
 
   private void compareWithEntry(String entry, Rule.Place place) {
     if (place.kind().isStore() && !entry.endsWith(Names.STAR)) {
-      Qualifier kind = place.kind() == Kind.TABLE ? Qualifier.TABLE : Qualifier.TOPIC;
-      compareNames(Qualifier.of(entry).equals(Qualifier.NONE) ? kind.name(entry) : entry, Set.of());
+      compareNames(Qualifier.qualified(entry, place.kind()), Set.of());
     }
   }
 

@@ -1,0 +1,211 @@
+package dev.pmesh.policy.internal.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Declassifier;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Rules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/**
+ * All other owners approve anything. No chain of changes that spares the last one frees her data.
+ */
+class UnapprovedChainsTest {
+  private static final List<String> PURPOSES = List.of("product", "ads", "ads.targeting");
+  private static final List<String> CATEGORIES = List.of("hers", "score", "band", "city");
+  private static final List<String> PLACES =
+      List.of("app", "vendor", "file:/out/*", "file:/out/a/*");
+  private static final String FILE = "file:/out/a/copy";
+  private static final Choices WITHDRAWN =
+      Choices.NONE.with(
+          List.of(Choice.withdraw("1", "ads.targeting"), Choice.withdraw("2", "ads")));
+
+  private final Random random = new Random(6);
+
+  /** By section and name. An empty value leaves the entry out. */
+  private final Map<String, Supplier<String>> draws = new TreeMap<>();
+
+  UnapprovedChainsTest() {
+    for (String name : CATEGORIES) {
+      draws.put(
+          "categories " + name,
+          () ->
+              "{owner: %s, allow: %s}"
+                  .formatted(name, one("['*']", some(PURPOSES), some(PURPOSES))));
+    }
+    PLACES.forEach(
+        name ->
+            draws.put(
+                "destinations " + name,
+                () -> one("", place("sink"), place("sink"), place("service"))));
+    draws.put("destinations app", () -> one("{kind: service, carrier: true}", place("service")));
+    for (String name : List.of("first", "second")) {
+      draws.put(
+          "declassifiers " + name,
+          () ->
+              one(
+                  "",
+                  "{by: [app], remove: %s, add: %s, approved_by: %s}"
+                      .formatted(some(CATEGORIES), some(CATEGORIES), CATEGORIES)));
+    }
+    PURPOSES.forEach(
+        name -> draws.put("consent " + name, () -> one("", "", "", "", "opt_in", "opt_out")));
+    draws.put(
+        "combinations ",
+        () ->
+            one(
+                "",
+                "",
+                "{all_of: [city, %s], deny: [%s]}"
+                    .formatted(one("hers", "score", "band"), one("ads", "product"))));
+  }
+
+  private String place(String kind) {
+    return "{kind: %s, purposes: %s%s}"
+        .formatted(
+            kind,
+            one("[product]", "[ads]", "[ads.targeting]", "[product, ads]"),
+            one("", "", "", "", "", ", observe: true", ", stateless: true"));
+  }
+
+  private String one(String... values) {
+    return values[random.nextInt(values.length)];
+  }
+
+  private String some(List<String> names) {
+    return names.stream().filter(any -> random.nextInt(3) == 0).toList().toString();
+  }
+
+  private static String text(Map<String, String> entries) {
+    var text = new StringBuilder("purposes: " + PURPOSES + "\n");
+    Set<String> begun = new HashSet<>();
+    new TreeMap<>(entries)
+        .forEach(
+            (key, value) -> {
+              String[] at = key.split(" ", 2);
+              if (!value.isEmpty()) {
+                text.append(begun.add(at[0]) ? at[0] + ":\n" : "");
+                text.append(at[1].isEmpty() ? "  - " : "  '" + at[1] + "': ")
+                    .append(value)
+                    .append('\n');
+              }
+            });
+    return text.toString();
+  }
+
+  /** Each way out for her data: as it is, declassified, beside a city, or as a file's copy. */
+  private static Set<String> flows(Policy version, boolean copied) {
+    Policy policy = version.inForce(version.version(), WITHDRAWN);
+    Map<String, Label> data = new HashMap<>();
+    for (int member = 1; member <= 3; member++) {
+      data.put(
+          "member " + member, policy.label(List.of("hers")).about(policy.consent().of(member)));
+    }
+    if (copied) {
+      Destination place = policy.destination(FILE);
+      data.put(
+          "the copy",
+          place.kind() != Kind.SINK
+              ? Label.PUBLIC
+              : policy.consent().ofUnknownMembers(FILE, policy.label(List.of(), place.purposes())));
+    }
+    Set<String> flows = new HashSet<>();
+    data.forEach(
+        (what, label) -> {
+          for (Label form : forms(policy, label)) {
+            Label beside = form.join(policy.label(List.of("city")).about(form.subjects()));
+            for (String name : List.of("vendor", "file:/out/b", FILE)) {
+              Destination to = policy.destination(name).asExitOf(policy.destination("app"));
+              if (to.letsThrough(form)) {
+                flows.add(what + " to " + name);
+              }
+              if (to.letsThrough(beside)) {
+                flows.add(what + " to " + name + " beside a city");
+              }
+              if (!to.letsThrough(policy.label(List.of("city")).about(form.subjects()))
+                  && to.letsThrough(form)) {
+                flows.add(what + " to " + name + " beside a city, but for the city's own rule");
+              }
+            }
+          }
+        });
+    return flows;
+  }
+
+  private static Set<Label> forms(Policy policy, Label label) {
+    Set<Label> forms = new HashSet<>(Set.of(label));
+    for (int known = 0; known < forms.size(); ) {
+      known = forms.size();
+      for (String name : policy.rules().declassifiers().names()) {
+        Declassifier step = policy.declassifier(name).orElseThrow();
+        forms.addAll(forms.stream().map(form -> step.apply(form).about(form.subjects())).toList());
+      }
+    }
+    return forms;
+  }
+
+  /** An owner who lets some form of her data go anywhere has no say in which places exist. */
+  private static boolean restricts(Policy policy) {
+    Rules rules = policy.rules();
+    Predicate<String> free =
+        name ->
+            rules.permits(name, "*")
+                && rules.combinations().rules().stream()
+                    .noneMatch(rule -> rule.allOf().contains(name));
+    return !rules.consent().names().isEmpty()
+        || forms(policy, policy.label(List.of("hers"))).stream()
+            .noneMatch(form -> policy.categories(form).stream().allMatch(free));
+  }
+
+  @Test
+  void noChainOfChangesOpensAFlowWithoutItsOwner() {
+    List<String> keys = new ArrayList<>(draws.keySet());
+    keys.remove("categories hers");
+    int applied = 0;
+    for (int chain = 0; chain < 600; chain++) {
+      Map<String, String> entries = new HashMap<>();
+      draws.forEach((key, draw) -> entries.put(key, draw.get()));
+      Policy policy = Policy.EMPTY.next(text(entries));
+      Destination folder = policy.destination(FILE);
+      boolean copied =
+          folder.kind() == Kind.SINK
+              && !folder.observes()
+              && folder.letsThrough(policy.label(List.of("hers")));
+      for (int step = 0; step < 15 && restricts(policy); step++) {
+        Map<String, String> edited = new HashMap<>(entries);
+        String key = keys.get(random.nextInt(keys.size()));
+        edited.put(key, draws.get(key).get());
+        Policy next = policy.next(text(edited));
+        if (!edited.equals(entries) && !Approvals.required(policy, next).containsKey("hers")) {
+          Set<String> before = flows(policy, copied);
+          assertThat(flows(next, copied))
+              .as("%s becomes '%s' in\n%s", key, edited.get(key), text(entries))
+              .allMatch(
+                  flow ->
+                      before.contains(flow)
+                          || flow.endsWith("own rule")
+                          || before.contains(flow + ", but for the city's own rule"));
+          entries.putAll(edited);
+          policy = next;
+          applied++;
+        }
+      }
+    }
+    assertThat(applied).isGreaterThan(2_000);
+  }
+}
