@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.internal.guard.RelayedRows;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Ids;
 import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -217,9 +218,9 @@ class WithdrawnMembersTest extends OnDatabase {
         Statement export = ads.createStatement()) {
       RelayedRows.Chunk held =
           export.executeQuery(query).unwrap(RelayedRows.class).nextRows(9, 999);
-      assertThat(held.stillConsenting(held.rows())).hasSize(2);
+      assertThat(held.stillConsenting(held.rows(), kept -> {})).hasSize(2);
       site.mesh.withdraw(2, "ads");
-      assertThat(held.stillConsenting(held.rows()))
+      assertThat(held.stillConsenting(held.rows(), kept -> {}))
           .containsExactlyElementsOf(held.rows().subList(1, 2));
     }
   }
@@ -427,9 +428,9 @@ class WithdrawnMembersTest extends OnDatabase {
         "CREATE TABLE t_texts (id text PRIMARY KEY); " + insert + ", ('" + plain + "'), ('8')");
     site.mesh.apply(
         POLICY.replace("subjects: {", "subjects: {t_texts: id, ") + "  t_texts: [clicks]\n");
-    site.mesh.withdraw(hers, "ads");
+    site.mesh.chooseAsync(List.of(Ids.AS_WRITTEN.withdraw(hers, "ads"))).join();
     assertRows(ids, "8");
-    site.mesh.erase(hers);
+    site.mesh.chooseAsync(List.of(Ids.AS_WRITTEN.erase(hers))).join();
     try (Connection operator = site.operator();
         Connection loader = site.operator()) {
       Erasure erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());

@@ -28,7 +28,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -159,20 +158,17 @@ public final class QueryClient implements AutoCloseable {
           // A reader may have the driver look up a type, and that answer has a seal of its own.
           Set<@Nullable String> seals = new HashSet<>();
           seals.add(driver.getParameterStatus(Labels.STATUS));
-          for (String joined = null; ; count++) {
+          var screened = new ScreenedRows(zone, target.name(), rows);
+          for (; ; count++) {
             boolean more = answered(driver, zone, rows::next);
             seals.add(driver.getParameterStatus(Labels.STATUS));
             seals.forEach(seal -> receive(zone, seal));
-            String members = driver.getParameterStatus(Labels.MEMBERS);
-            if (members != null && !members.equals(joined)) {
-              zone.join(Objects.requireNonNull(Labels.decode(members)), target.name());
-              joined = members;
-            }
             if (!more) {
+              screened.end();
               break;
-            } else if (handler != null) {
-              handler.handle(rows);
             }
+            screened.follow(driver.getParameterStatus(Labels.MEMBERS));
+            screened.offer(count, handler != null ? handler : row -> {});
           }
         } else {
           count = statement.getLargeUpdateCount();

@@ -1,16 +1,54 @@
 package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class WithdrawalsTest extends OnEngine {
+  @Test
+  void aStreamLeavesOutFetchedRowsAndOutlastsThoseWhomItHasSent() throws Exception {
+    mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + POLICY);
+    String wide = "SELECT id FROM members, (VALUES (0)" + ", (0)".repeat(699) + ") n ORDER BY id";
+    Enforcer targeter = mesh.enforcer("targeter");
+    Gate gate = targeter.gate();
+    int[] sent = new int[4];
+    try (QueryClient client = QueryClient.connect(targeter, "query", addresses());
+        Scope zone = targeter.enter("job")) {
+      QueryClient.RowHandler export =
+          row -> {
+            var unused =
+                targeter.subZone(
+                    () -> {
+                      int id = row.getInt(1);
+                      assertThat(gate.trySend(gate.zone(), gate.self())).isNull();
+                      if (++sent[id] == 5 && id == 2) {
+                        mesh.withdraw(2, "ads");
+                      }
+                      return id;
+                    });
+          };
+      assertThatThrownBy(
+              () -> client.stream(wide, export), "a count of three members is no aggregate")
+          .isInstanceOf(BlockedException.class);
+      assertThat(sent).containsExactly(0, 700, 5, 700);
+    }
+  }
+
+  @AfterEach
+  void grantAgain() {
+    List.of(2, 3, 4).forEach(member -> mesh.grant(member, "ads"));
+  }
+
   @Test
   void aClientGetsOnlyTheRowsOfThoseWhoStillConsent() throws Exception {
     String ids = "SELECT id FROM members ORDER BY id";

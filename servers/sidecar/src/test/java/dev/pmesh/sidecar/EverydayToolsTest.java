@@ -43,6 +43,30 @@ class EverydayToolsTest extends Scenario {
   }
 
   @Test
+  void aProgramHoldsTheMembersOfTheRowsThatAScanGaveIt() throws Exception {
+    mesh.apply(
+        POLICY.replace("service, purposes: [ads]", "service, purposes: [ads], stateless: true")
+            + "consent: {ads: opt_out}\nsubjects: {members: id, ads: none}\n");
+    Rig.Running ads =
+        python(
+            "ads",
+            "psycopg",
+            """
+        connection = psycopg.connect(url, autocommit=True)
+        print(connection.execute("SELECT id FROM members WHERE name = 'Ann'").fetchall())
+        for _ in range(2):
+            input()
+            attempt(lambda: connection.execute('INSERT INTO ads_picks VALUES (1)'))
+        """);
+    assertThat(ads.line()).isEqualTo("[(1,)]");
+    for (int member : new int[] {2, 1}) {
+      mesh.withdraw(member, "ads");
+      ads.tell("go on");
+      assertThat(ads.line()).isEqualTo(member == 1 ? "blocked" : "done");
+    }
+  }
+
+  @Test
   void psycopgWritesUnderWhatItHasReadOnAnyConnection() throws Exception {
     Rig.Running model =
         python(

@@ -28,6 +28,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -355,16 +356,23 @@ public abstract class TransferContract {
   @Test
   protected void dataOfManyMembersIsStoppedByTheirOwnWithdrawalsAlone() throws Exception {
     mesh.apply(policy("matchmaking, ranking") + "consent: {ranking: opt_out}");
-    for (int count : new int[] {9, 3000}) {
-      Label all = Label.joinAll(IntStream.range(0, count).mapToObj(sender.consent()::of).toList());
-      mesh.withdraw(count - 1, "ranking");
-      assertOutcome(BlockedException.class, () -> of(all, () -> transfer(RANKER, "with hers")));
-      mesh.grant(count - 1, "ranking");
-      mesh.withdraw(10_000 + count, "ranking");
-      if (carriesManyMembers()) {
-        of(all, () -> transfer(RANKER, "of " + count));
-        awaitArrival(RANKER, "of " + count);
-      }
+    List<Label> crowds =
+        Stream.of(9, 3000)
+            .map(
+                count ->
+                    Label.joinAll(
+                        IntStream.range(0, count).mapToObj(sender.consent()::of).toList()))
+            .toList();
+    mesh.withdraw(7, "ranking");
+    for (Label crowd : crowds) {
+      assertOutcome(BlockedException.class, () -> of(crowd, () -> transfer(RANKER, "with hers")));
+    }
+    mesh.grant(7, "ranking");
+    mesh.withdraw(3000, "ranking");
+    for (Label crowd : carriesManyMembers() ? crowds : List.<Label>of()) {
+      String data = "crowd " + crowds.indexOf(crowd);
+      of(crowd, () -> transfer(RANKER, data));
+      awaitArrival(RANKER, data);
     }
     awaitBlockAt(RANKER);
     assertOnlyTheAllowedFlowArrives(RANKER, "with hers");

@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.jdbc.internal.guard.RelayedRows;
 import dev.pmesh.query.wire.Labels;
+import dev.pmesh.query.wire.MembersOfRows;
 import dev.pmesh.query.wire.Replies;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -50,6 +51,10 @@ final class Portal {
 
   private boolean copying;
   private boolean done;
+
+  /** The rows of its earlier portions. */
+  private long sentBefore;
+
   private boolean failed;
   private boolean holdsTag;
   private @Nullable String heldTag;
@@ -228,6 +233,7 @@ final class Portal {
       throws SQLException {
     RelayedRows relayed = source.unwrap(RelayedRows.class);
     long[] sent = {0};
+    var members = new MembersOfRows(sentBefore);
     do {
       RelayedRows.Chunk next = relayed.nextRows(limit - sent[0], CHUNK_BYTES);
       if (!next.last() && sent[0] + next.rows().size() < limit) {
@@ -243,17 +249,23 @@ final class Portal {
       with.client.deliver(
           zone,
           out -> {
-            List<byte[] @Nullable []> chunk = next.stillConsenting(encoded);
-            if (!with.client.isPlain()) {
-              out.status(Labels.MEMBERS, Labels.encode(relayed.members()));
-            }
+            List<byte[] @Nullable []> chunk =
+                next.stillConsenting(
+                    encoded,
+                    with.client.isPlain()
+                        ? row -> with.client.remember(row.label())
+                        : members::add);
             write(chunk, shape, out);
             sent[0] += chunk.size();
             if (done || sent[0] >= limit) {
+              if (!with.client.isPlain()) {
+                out.status(Labels.MEMBERS, members.encode());
+              }
               conclude(tags.apply(sent[0]), out);
             }
           });
     } while (!done && sent[0] < limit);
+    sentBefore += sent[0];
   }
 
   private void conclude(@Nullable String tag, Replies out) {

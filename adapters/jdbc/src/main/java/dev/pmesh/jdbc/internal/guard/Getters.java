@@ -38,6 +38,7 @@ final class Getters {
       long mostRows,
       long enoughBytes,
       Work<Boolean> wanted,
+      List<RelayedRows.Members> members,
       Work<BitSet> withdrawn)
       throws SQLException {
     int width = Math.min(mostColumns, rows.getMetaData().getColumnCount());
@@ -50,7 +51,7 @@ final class Getters {
     long bytes = 0;
     while (chunk.size() < mostRows && bytes < enoughBytes) {
       if (!rows.next()) {
-        return new RelayedRows.Chunk(chunk, bytes, true, withdrawn);
+        return new RelayedRows.Chunk(chunk, bytes, true, members, withdrawn);
       } else if (!wanted.run()) {
         continue;
       }
@@ -64,7 +65,7 @@ final class Getters {
       bytes += (width + 1L) * RelayedRows.OVERHEAD_BYTES;
       chunk.add(row);
     }
-    return new RelayedRows.Chunk(chunk, bytes, false, withdrawn);
+    return new RelayedRows.Chunk(chunk, bytes, false, members, withdrawn);
   }
 
   private static byte @Nullable [] printed(

@@ -2,8 +2,8 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.ResultWithheldException;
-import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Analysis;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
@@ -28,6 +28,7 @@ final class ResultFacade extends Facade {
   private final Outcome.Rows rows;
   private final ResultSet physical;
   private final int width;
+  private @Nullable RowsRead read;
   private final boolean aboutTheSchema;
 
   /** Whether these are the rows of a write that has been committed. */
@@ -97,13 +98,12 @@ final class ResultFacade extends Facade {
           }
           moved = move(method, arguments);
         }
-        if (lands(name, moved)) {
-          joinMembers();
+        if (rows.members() != null && lands(name, moved)) {
+          read().land(zone(), rows.members().admitted().label());
+        } else if (read != null) {
+          read.count(zone());
         }
         return moved;
-      }
-      case "members" -> {
-        return members();
       }
       case "close" -> {
         physical.close();
@@ -144,7 +144,9 @@ final class ResultFacade extends Facade {
           if (rows.members() != null && !consents()) {
             throw RowMembers.withdrawn(physical);
           }
-          joinMembers();
+        }
+        if (read != null) {
+          read.read(zone());
         }
         Object value = Getters.get(physical, column, method, arguments);
         return aboutTheSchema
@@ -164,6 +166,7 @@ final class ResultFacade extends Facade {
       } else if (method.getName().equals("nextRows")) {
         RowMembers members = rows.members();
         List<RowMembers.Named> held = new ArrayList<>();
+        List<RelayedRows.Members> whose = new ArrayList<>();
         moved =
             Getters.chunk(
                 physical,
@@ -171,7 +174,12 @@ final class ResultFacade extends Facade {
                 aboutTheSchema ? session.visibleSchema() : null,
                 (Long) arguments[0],
                 (Long) arguments[1],
-                () -> members == null || (stillConsents() && held.add(members.named())),
+                () ->
+                    members == null
+                        || (stillConsents()
+                            && held.add(members.named())
+                            && whose.add(members.admitted())),
+                whose,
                 () ->
                     members == null
                         ? new BitSet()
@@ -200,18 +208,20 @@ final class ResultFacade extends Facade {
     return Boolean.TRUE.equals(moved) && !move.startsWith("is");
   }
 
-  private Label members() {
-    return rows.members() == null ? Label.PUBLIC : Label.PUBLIC.about(rows.members().admitted());
+  private RowsRead read() {
+    if (read == null) {
+      read = new RowsRead(rows.plan().footprint().origin());
+    }
+    return read;
   }
 
-  private void joinMembers() {
-    if (rows.members() != null) {
-      session.readers().gate().zone().join(members(), rows.plan().footprint().origin());
-    }
+  private Zone zone() {
+    return session.readers().gate().zone();
   }
 
   private boolean consents() throws SQLException {
-    return Objects.requireNonNull(rows.members()).consent(session.readers());
+    return Objects.requireNonNull(rows.members())
+        .consent(session.readers(), rows.plan().footprint().origin());
   }
 
   /** For a row that may have been waited for, past the lease under which the choices were known. */

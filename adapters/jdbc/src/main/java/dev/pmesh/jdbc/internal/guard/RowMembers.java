@@ -1,8 +1,12 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
+import dev.pmesh.policy.Verdict;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -27,7 +31,6 @@ final class RowMembers {
   private @Nullable Screen screen;
   private long version = -1;
   private Subjects admitted = Subjects.NOBODY;
-  private long admittedEdition = -1;
 
   RowMembers(ResultSet rows, int count) throws SQLException {
     this(rows, count, null, null);
@@ -70,14 +73,11 @@ final class RowMembers {
   }
 
   /** Whether those of the current row still consent. Call it once the result is cleared. */
-  boolean consent(Readers readers) throws SQLException {
+  boolean consent(Readers readers, String origin) throws SQLException {
     Policy policy = readers.gate().policy();
     Screen now = screen(readers, policy);
     // First, so that a withdrawal in between ends the batch.
-    Subjects with =
-        admitted.isBatch() && policy.edition() == admittedEdition
-            ? admitted
-            : admitted.join(subjectsOfRow(policy, now));
+    Subjects ofRow = subjectsOfRow(policy, now);
     requireUnnamed(now);
     for (int column = first; column <= last; column++) {
       if (!now.admits(rows.getLong(column))) {
@@ -87,8 +87,13 @@ final class RowMembers {
     if (groups != null && !groups.consent(groups.ofRow(), now)) {
       return false;
     }
-    admitted = with;
-    admittedEdition = policy.edition();
+    admitted = ofRow;
+    for (Target reader : readers.targets()) {
+      Destination to = reader.under(policy);
+      if (to.observes() && to.check(admitted().label()) != Verdict.ALLOW) {
+        readers.gate().check(admitted().label(), reader, origin, readers.gate().zone().id());
+      }
+    }
     return true;
   }
 
@@ -99,9 +104,10 @@ final class RowMembers {
         : Whose.subjects(policy, named);
   }
 
-  /** Whose own data is in the rows that have passed {@link #consent}. */
-  Subjects admitted() {
-    return admitted;
+  /** Whose own data is in the row that last passed {@link #consent}. */
+  RelayedRows.Members admitted() {
+    return new RelayedRows.Members(
+        Label.PUBLIC.about(admitted), groups == null && admitsUnnamed == null);
   }
 
   /** Says whether those of one row consent. */
@@ -144,8 +150,7 @@ final class RowMembers {
   private Screen screen(Readers readers, Policy policy) {
     if (screen == null || policy.version() != version) {
       // An earlier version's screen hears of no later choices.
-      screen =
-          policy.consent().screen(readers.targets().stream().map(r -> r.under(policy)).toList());
+      screen = Screening.enforced(policy, readers.targets());
       version = policy.version();
     }
     return screen;

@@ -71,7 +71,20 @@ final class Screening {
     if (analysis.created() != null) {
       readers.add(TableCreation.store(session, plans, analysis.created()));
     }
-    this.screen = policy.consent().screen(readers.stream().map(r -> r.under(policy)).toList());
+    Screen ofAll = policy.consent().screen(readers.stream().map(r -> r.under(policy)).toList());
+    // While nobody would be left out, an observer has nothing to record.
+    Screen enforced = enforced(policy, readers);
+    this.screen =
+        ofAll == enforced || (ofAll.admitsByDefault() && ofAll.exceptions().length == 0)
+            ? ofAll
+            : enforced;
+  }
+
+  /** One who only observes loses no row. */
+  static Screen enforced(Policy policy, List<Target> readers) {
+    return policy
+        .consent()
+        .screen(readers.stream().map(r -> r.under(policy)).filter(to -> !to.observes()).toList());
   }
 
   Outcome run(Execution execution) throws SQLException {
@@ -234,7 +247,8 @@ final class Screening {
   /** Whether the server can do without a long list, as the result shows whom it must leave out. */
   private boolean mayTryFirst() throws SQLException {
     Runner runner = session.runner();
-    return analysis.extensible()
+    return analysis.kind() == Kind.SELECT
+        && analysis.extensible()
         && !analysis.locking()
         && !analysis.mayUse("offset")
         && !(runner.streams()

@@ -1,0 +1,152 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a zone has read of members 1 to 3,100, while they withdraw. */
+class ManyMembersRowsTest extends OnDatabase {
+  private static final String POLICY =
+      "consent: {ads: opt_out}\nsubjects: {members: id}\n" + Site.POLICY;
+
+  @BeforeEach
+  void fill() throws SQLException {
+    site.admin("INSERT INTO members (id, name) SELECT n, n FROM generate_series(4, 3100) n");
+    site.mesh.apply(POLICY);
+  }
+
+  private boolean reachesAds(String service) {
+    Gate gate = site.mesh.enforcer(service).gate();
+    return gate.trySend(gate.zone(), gate.target("ads")) == null;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9, 3000})
+  void whatWasReadGoesOnUntilOneOfItsOwnMembersWithdraws(int members) throws SQLException {
+    String listed =
+        IntStream.rangeClosed(1, members)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(","));
+    int stranger = 3001;
+    for (String service : List.of("ads", "app")) {
+      Connection connection = site.connection(service);
+      for (String query :
+          List.of(
+              "SELECT name FROM members WHERE id <= " + members,
+              "SELECT DISTINCT ON (id) name FROM members WHERE id IN (" + listed + ")")) {
+        site.mesh.grant(1, "ads");
+        try (Scope zone = site.enter(service)) {
+          assertThat(Site.run(connection, query)).hasSize(members);
+          site.mesh.withdraw(stranger++, "ads");
+          assertThat(reachesAds(service)).as("%s: %.40s", service, query).isTrue();
+          site.mesh.withdraw(1, "ads");
+          assertThat(reachesAds(service)).isFalse();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 3000})
+  void anExportWithAZoneForEachRowOutlastsThoseWhomItHasSent(int members) throws SQLException {
+    Enforcer ads = site.mesh.enforcer("ads");
+    Connection connection = site.connection("ads");
+    List<Integer> sent = new ArrayList<>();
+    try (Scope zone = site.enter("ads");
+        Statement export = connection.createStatement()) {
+      ResultSet rows =
+          export.executeQuery("SELECT id FROM members WHERE id <= " + members + " ORDER BY id");
+      while (rows.next()) {
+        var unused =
+            ads.subZone(
+                () -> {
+                  int id = rows.getInt(1);
+                  if (id == 4) {
+                    List.of(3, 4, 5).forEach(member -> site.mesh.withdraw(member, "ads"));
+                  }
+                  return reachesAds("ads") && sent.add(id);
+                });
+      }
+      assertThat(reachesAds("ads")).as("their number is an aggregate").isEqualTo(members > 8);
+      assertThat(sent).hasSize(members - 2).startsWith(1, 2, 3, 6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"opt_out", "opt_in"})
+  void aCopyLeavesOutThousandsWhoDoNotConsent(String usual) throws SQLException {
+    boolean optIn = usual.equals("opt_in");
+    site.mesh.apply(POLICY.replace("opt_out}", usual + "}"));
+    Choice.Action action = optIn ? Choice.Action.GRANT : Choice.Action.WITHDRAW;
+    site.mesh
+        .chooseAsync(
+            IntStream.rangeClosed(1, 3000).mapToObj(id -> new Choice(id, action, "ads")).toList())
+        .join();
+    site.write("CREATE TABLE ads_copy AS SELECT id, name FROM members");
+    site.write("INSERT INTO ads_picks SELECT id, name FROM members");
+    for (String copy : List.of("ads_copy", "ads_picks")) {
+      assertThat(site.admin("SELECT count(*) FROM " + copy))
+          .containsExactly(optIn ? "3000" : "100");
+    }
+  }
+
+  @Test
+  void aServiceThatOnlyObservesLosesNoRowAndIsRecorded() throws SQLException {
+    site.mesh.apply(
+        POLICY.replace("service, purposes: [ads]", "service, purposes: [ads], observe: true"));
+    String count = "SELECT count(*) FROM members";
+    assertThat(site.ask("ads", count).rows()).containsExactly("3100");
+    assertThat(site.mesh.audit()).noneMatch(event -> event.kind() == AuditEvent.Kind.OBSERVED);
+
+    Connection connection = site.connection("ads");
+    try (Scope zone = site.enter("ads");
+        Statement export = connection.createStatement()) {
+      ResultSet rows = export.executeQuery("SELECT name FROM members");
+      site.mesh.withdraw(2, "ads");
+      assertThat(Site.rows(rows)).hasSize(3100);
+    }
+    assertThat(site.mesh.audit())
+        .anyMatch(
+            event ->
+                event.kind() == AuditEvent.Kind.OBSERVED && event.rule().equals("consent/ads"));
+    assertThat(site.ask("ads", count).rows()).containsExactly("3100");
+    assertThat(site.ask("ads", "SELECT name FROM members").rows()).hasSize(3100);
+  }
+
+  @Test
+  void aTableWhoseEntryGivesNoMembersColumnHasUnknownMembers() throws SQLException {
+    site.create(
+        """
+        CREATE TABLE t_swipes (member_id bigint, amount numeric);
+        INSERT INTO t_swipes VALUES (1, 1), (2, 2);
+        CREATE VIEW t_seen AS SELECT member_id FROM t_swipes""");
+    site.mesh.withdraw(1, "ads");
+    String ids = "SELECT member_id FROM t_seen";
+    for (String entry :
+        List.of(
+            "t_swipes: member", "t_swipes: amount", "t_seen: member_id", "t_swipes: member_id")) {
+      site.mesh.apply(POLICY.replace("members: id", entry) + "  t_swipes: []\n");
+      assertThat(site.ask("matcher", ids).rows()).hasSize(2);
+      if (!entry.equals("t_swipes: member_id")) {
+        assertBlocked(() -> site.ask("ads", ids));
+      }
+    }
+    assertThat(site.ask("ads", ids).rows()).containsExactly("2");
+  }
+}
