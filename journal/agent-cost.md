@@ -152,7 +152,7 @@ The first tightening was suspected again. It loads about 15 classes in a service
 ## The third round
 
 The folded workload ran at 1,000 a second, for 20 s after 48 s. The machine had two to four runnable threads for each core, so sizes of code are sound, and times are rough.
-**No timing on a calm machine was made, so no gain on the main job is shown.**
+**No timing on a calm machine was made, so no gain on the main job is shown.** The changes below were only for speed, and have been taken out again.
 
 ### Why the guarded side compiles more
 

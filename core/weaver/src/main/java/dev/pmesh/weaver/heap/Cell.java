@@ -10,9 +10,6 @@ final class Cell extends WeakReference<Object> {
   /** Past this many, a map has one stamp for all its keys. A key takes about 150 bytes. */
   static final int MAX_KEYS = 100_000;
 
-  /** Its object's, as {@link Cells} has it. */
-  final int hash;
-
   /** Of writes to the object as a whole, and to the fields that have no shadow. */
   private volatile @Nullable Stamp whole;
 
@@ -41,9 +38,8 @@ final class Cell extends WeakReference<Object> {
     }
   }
 
-  Cell(@Nullable Object holder, int hash) {
+  Cell(@Nullable Object holder) {
     super(holder);
-    this.hash = hash;
   }
 
   private static @Nullable Part find(@Nullable Part first, int id) {
@@ -77,17 +73,6 @@ final class Cell extends WeakReference<Object> {
       synchronized (this) {
         whole = Stamp.raised(whole, site, label, request);
       }
-    }
-  }
-
-  /** For an array, whose stamps never fall. A class's later writes for one request add none. */
-  void writeItems(Site site, Label label, long request) {
-    Stamp last = whole;
-    if (last == null
-        || last.request() != request
-        || !last.label().covers(label)
-        || !last.site().isExemptWith(site)) {
-      write(site, label, request);
     }
   }
 

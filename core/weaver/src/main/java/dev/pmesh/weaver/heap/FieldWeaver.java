@@ -66,11 +66,6 @@ record FieldWeaver(Body body, boolean madeInScopes) {
         && !body.isPrivate(step.operand(0))) {
       // The caller may be a framework, whose loads from the array have no barriers.
       body.before(step, Code.of(Code.op(DUP), Code.hook("readInJdk")));
-    } else if (code.getOpcode() == ARETURN
-        && body.method.desc.contains(")[")
-        && Origins.owesAStamp(step.operand(0))) {
-      Site site = new Site(body.position(step), Origins.field(step.operand(0)), "array");
-      body.before(step, Code.of(Code.op(DUP), Code.site(site), Code.hook("writeArgument")));
     } else if (Code.isIn(code, IALOAD, SALOAD)
         && !body.isPrivate(step.operand(1))
         && !onlyCounts(code, DUP2)) {

@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -39,13 +38,6 @@ import org.objectweb.asm.tree.analysis.Interpreter;
  * given needs no barrier: whoever gets it later reads it from a place that has a stamp.
  */
 final class Origins extends BasicInterpreter {
-  /** A call to one of these leaves the thread's label no lower than it was. */
-  private static final Pattern KEEPS_THE_LABEL =
-      Pattern.compile(
-          "java/(nio/\\w+Buffer|lang/(System|Math|String|Integer|Long)|util/(Arrays|.*LocalRandom))");
-
-  private static final Pattern RETURNS_NUMBERS = Pattern.compile(".*\\)\\[[^L\\[]");
-
   private final IdentityHashMap<Object, Origin> made = new IdentityHashMap<>();
   private final List<BasicValue> escaped = new ArrayList<>();
   private final MethodNode method;
@@ -53,9 +45,6 @@ final class Origins extends BasicInterpreter {
 
   /** How many calls away the method is from the one that is being woven. */
   private final int depth;
-
-  /** Whether its result is an array of numbers, which one stamp at the return can serve. */
-  private final boolean mayStampLast;
 
   /** The argument that a caller asks about, and its variable. */
   private final Origin lent = new Origin(Code.op(NOP));
@@ -74,12 +63,6 @@ final class Origins extends BasicInterpreter {
   /** A reference from one instruction, or a constructor's {@code this} if there is none. */
   private static final class Origin extends BasicValue {
     final @Nullable AbstractInsnNode source;
-
-    // What happens to it on any path.
-    boolean followed;
-    boolean used;
-    boolean returned;
-    boolean heldAcrossOtherCode;
 
     Origin(@Nullable AbstractInsnNode source) {
       super(Type.getType(Origin.class));
@@ -100,7 +83,6 @@ final class Origins extends BasicInterpreter {
   private Origins(MethodNode method, ClassLoader loader, int depth) {
     super(ASM9);
     this.depth = depth;
-    this.mayStampLast = RETURNS_NUMBERS.matcher(method.desc).matches();
     this.method = method;
     this.loader = loader;
   }
@@ -111,26 +93,10 @@ final class Origins extends BasicInterpreter {
     Origins origins = new Origins(method, loader, 0);
     while (true) {
       @Nullable Frame<BasicValue>[] states = origins.states(owner);
-      origins.made.values().stream()
-          .filter(each -> each.returned && (each.heldAcrossOtherCode || !origins.mayStampLast))
-          .forEach(origins.givenAway::add);
       origins.followed.retainAll(origins.givenAway);
       if (!origins.notToFollow.addAll(origins.followed)) {
         return states;
       }
-    }
-  }
-
-  /**
-   * Whether a new array that is being returned needs a stamp for the barriers that it was spared.
-   */
-  static boolean owesAStamp(BasicValue result) {
-    return result instanceof Origin origin && origin.followed && origin.used;
-  }
-
-  private static void use(BasicValue value) {
-    if (value instanceof Origin origin) {
-      origin.used = true;
     }
   }
 
@@ -236,16 +202,13 @@ final class Origins extends BasicInterpreter {
   private boolean follows(BasicValue value) {
     if (isNew(value)) {
       followed.add(value);
-      ((Origin) value).followed = true;
     }
     return !notToFollow.contains(value);
   }
 
   @Override
   public void returnOperation(AbstractInsnNode step, BasicValue value, BasicValue expected) {
-    if (value instanceof Origin origin) {
-      origin.returned = true;
-    }
+    givenAway.add(value);
   }
 
   @Override
@@ -293,7 +256,6 @@ final class Origins extends BasicInterpreter {
   public BasicValue ternaryOperation(
       AbstractInsnNode step, BasicValue array, BasicValue index, BasicValue value)
       throws AnalyzerException {
-    use(array);
     escape(value);
     return super.ternaryOperation(step, array, index, value);
   }
@@ -302,7 +264,6 @@ final class Origins extends BasicInterpreter {
   public BasicValue naryOperation(AbstractInsnNode step, List<? extends BasicValue> values)
       throws AnalyzerException {
     BasicValue result = super.naryOperation(step, values);
-    values.forEach(Origins::use);
     if (!(step instanceof MethodInsnNode call)) {
       if (!isOnlyRun(step) || !values.stream().allMatch(this::follows)) {
         values.forEach(this::escape);
@@ -386,15 +347,6 @@ final class Origins extends BasicInterpreter {
     @Override
     public void execute(AbstractInsnNode step, Interpreter<BasicValue> interpreter)
         throws AnalyzerException {
-      if (step instanceof MethodInsnNode call
-          && mayStampLast
-          && !KEEPS_THE_LABEL.matcher(call.owner).matches()) {
-        for (int i = 0; i < getLocals() + getStackSize(); i++) {
-          if ((i < getLocals() ? getLocal(i) : getStack(i - getLocals())) instanceof Origin held) {
-            held.heldAcrossOtherCode = true;
-          }
-        }
-      }
       super.execute(step, interpreter);
       forgetEscaped();
     }

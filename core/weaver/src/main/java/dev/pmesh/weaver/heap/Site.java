@@ -78,12 +78,6 @@ class Site {
     return count++;
   }
 
-  /** Whether every policy exempts both or neither. */
-  final boolean isExemptWith(Site other) {
-    return position.className.equals(other.position.className)
-        && placeClass.equals(other.placeClass);
-  }
-
   final Position position() {
     return position;
   }

@@ -76,9 +76,7 @@ final class Stamps {
   static void write(Object holder, Site site) {
     Zone zone = Custody.peekZone();
     Label label = Actor.labelOfWrites(zone);
-    if (label != null && holder.getClass().isArray()) {
-      Cells.of(holder).writeItems(site, label, Actor.request(zone));
-    } else if (label != null) {
+    if (label != null) {
       Cells.of(holder).write(site, label, Actor.request(zone));
     }
   }
