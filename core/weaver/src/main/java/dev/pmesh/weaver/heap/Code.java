@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.DUP2_X1;
 import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SIPUSH;
@@ -22,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -29,9 +31,11 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -103,9 +107,39 @@ final class Code {
 
   /** No weaver here adds a branch, so the frames that a class came with still hold. */
   static byte[] write(ClassNode node) {
+    node.methods.forEach(Code::findNewObjectsAgain);
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     node.accept(writer);
     return writer.toByteArray();
+  }
+
+  /** A frame names an unconstructed object by a label, which a barrier may now come after. */
+  private static void findNewObjectsAgain(MethodNode method) {
+    UnaryOperator<Object> moved =
+        type -> {
+          if (!(type instanceof LabelNode old)) {
+            return type;
+          }
+          AbstractInsnNode made = old;
+          while (made.getOpcode() != NEW) {
+            made = made.getNext();
+          }
+          LabelNode exact = new LabelNode();
+          method.instructions.insertBefore(made, exact);
+          return exact;
+        };
+    for (AbstractInsnNode code = method.instructions.getFirst();
+        code != null;
+        code = code.getNext()) {
+      if (code instanceof FrameNode frame) {
+        if (frame.local != null) {
+          frame.local.replaceAll(moved);
+        }
+        if (frame.stack != null) {
+          frame.stack.replaceAll(moved);
+        }
+      }
+    }
   }
 
   /** An empty class, named so that it passes for a lambda of its host. */
