@@ -41,6 +41,7 @@ public final class FileNameWeaving implements Weaving {
     String file = "java.io.File";
     weaver.advise(file, named("createNewFile"), Create.class);
     weaver.advise(file, named("createTempFile").and(takesArguments(3)), Temporary.class);
+    weaver.advise(file + "$TempDirectory", named("generateFile"), TemporaryName.class);
     weaver.advise(file, named("mkdir"), OldFolder.class);
     weaver.advise(file, named("renameTo"), Rename.class);
 
@@ -160,17 +161,30 @@ public final class FileNameWeaving implements Weaving {
     }
   }
 
-  static final class Open {
+  /** For advice whose start gives what {@link Names#expect} did. */
+  abstract static class Naming {
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Runnable name) {
+      if (name != null) {
+        name.run();
+      }
+    }
+  }
+
+  static final class Open extends Naming {
     /** {@link RandomAccessFile}'s mode for reading only. A stream's second argument is a flag. */
     private static final Integer READ_ONLY = 1;
 
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) String path, @Advice.AllArguments Object[] arguments)
+    static @Nullable Runnable enter(
+        @Advice.Argument(0) String path, @Advice.AllArguments Object[] arguments)
         throws FileNotFoundException {
       try {
-        if (!READ_ONLY.equals(arguments[1])) {
-          check(path);
+        if (READ_ONLY.equals(arguments[1])) {
+          return null;
         }
+        check(path);
+        return Names.expect(path);
       } catch (IOException denied) {
         throw (FileNotFoundException)
             new FileNotFoundException(denied.getMessage()).initCause(denied.getCause());
@@ -178,14 +192,23 @@ public final class FileNameWeaving implements Weaving {
     }
   }
 
-  static final class Create {
+  static final class Create extends Naming {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This File file) throws IOException {
+    static @Nullable Runnable enter(@Advice.This File file) throws IOException {
       checkNewName(Label.PUBLIC, file, null);
+      return Names.expect(file);
     }
   }
 
   static final class Temporary {
+    private static final ThreadLocal<@Nullable Runnable> NAME = new ThreadLocal<>();
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit() {
+      Naming.exit(NAME.get());
+      NAME.remove();
+    }
+
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) String prefix, @Advice.Argument(2) @Nullable File folder)
         throws IOException {
@@ -195,12 +218,21 @@ public final class FileNameWeaving implements Weaving {
     }
   }
 
+  static final class TemporaryName {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return File file) {
+      Temporary.exit();
+      Temporary.NAME.set(Names.expect(file));
+    }
+  }
+
   /** It and {@link Rename} declare no exception, and their false is commonly ignored. */
-  static final class OldFolder {
+  static final class OldFolder extends Naming {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This File folder) {
+    static @Nullable Runnable enter(@Advice.This File folder) {
       try {
         checkFolder(folder);
+        return Names.expect(folder);
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
@@ -209,34 +241,38 @@ public final class FileNameWeaving implements Weaving {
 
   static final class Rename {
     @Advice.OnMethodEnter(inline = false)
-    static @Nullable Object enter(@Advice.This File source, @Advice.Argument(0) File target) {
+    static @Nullable Object[] enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
-        return begin(true, source.getPath(), target::getPath).change();
+        NewName change = begin(true, source.getPath(), target::getPath).change();
+        return new @Nullable Object[] {change, Names.expect(target)};
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object begun) {
-      endChange(begun);
+    static void exit(@Advice.Enter @Nullable Object[] begun) {
+      endChange(begun[0]);
+      Naming.exit((Runnable) begun[1]);
     }
   }
 
-  static final class Channel {
+  static final class Channel extends Naming {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) Path path, @Advice.Argument(1) Set<?> options)
-        throws IOException {
+    static @Nullable Runnable enter(
+        @Advice.Argument(0) Path path, @Advice.Argument(1) Set<?> options) throws IOException {
       if (options.contains(StandardOpenOption.WRITE)
           || options.contains(StandardOpenOption.APPEND)) {
         check(path);
+        return Names.expect(path);
       }
+      return null;
     }
   }
 
   /** A link is named first, and a copy last. */
   static final class Pair {
-    /** Gives the arrival and the change of names that it has begun, if any. */
+    /** Gives the arrival, the change of names and the new name that it has begun, if any. */
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object[] enter(
         @Advice.Origin("#m") String method,
@@ -273,7 +309,9 @@ public final class FileNameWeaving implements Weaving {
           Exits.isPublic(held) || isAFolder(first)
               ? null
               : new Contents.Arrival(second.toString(), held);
-      return new @Nullable Object[] {arrival, change};
+      return new @Nullable Object[] {
+        arrival, change, Names.expect(method.startsWith("create") ? first : second)
+      };
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
@@ -288,6 +326,7 @@ public final class FileNameWeaving implements Weaving {
         arrival.end(failure != null);
       }
       endChange(begun[1]);
+      Naming.exit((Runnable) begun[2]);
       if (failure != null) {
         return;
       }
@@ -334,13 +373,18 @@ public final class FileNameWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("file") Path file) throws IOException {
       check(file);
+      Zone zone = Exits.uncheckedWriter();
+      if (zone != null) {
+        ListingWeaving.ofAttributes(file).add(zone.label(), null);
+      }
     }
   }
 
-  static final class Folder {
+  static final class Folder extends Naming {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) Path folder) throws IOException {
+    static @Nullable Runnable enter(@Advice.Argument(0) Path folder) throws IOException {
       checkFolder(new File(folder.toString()));
+      return Names.expect(folder);
     }
   }
 }

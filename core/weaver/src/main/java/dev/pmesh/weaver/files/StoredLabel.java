@@ -56,7 +56,10 @@ public final class StoredLabel {
   private final int descriptor;
   private final byte @Nullable [] path;
 
-  private StoredLabel(int descriptor, byte @Nullable [] path) {
+  private final String prefix;
+
+  private StoredLabel(int descriptor, byte @Nullable [] path, String prefix) {
+    this.prefix = prefix;
     this.descriptor = descriptor;
     this.path = path;
   }
@@ -84,11 +87,16 @@ public final class StoredLabel {
   }
 
   static StoredLabel of(FileDescriptor open) {
-    return new StoredLabel(Internals.number(open), null);
+    return new StoredLabel(Internals.number(open), null, LABEL);
   }
 
   static StoredLabel of(String path) {
-    return new StoredLabel(-1, (path + '\0').getBytes(OF_PATHS));
+    return new StoredLabel(-1, (path + '\0').getBytes(OF_PATHS), LABEL);
+  }
+
+  /** The label of something of the file's other than its bytes, such as its name. */
+  StoredLabel ofIts(String part) {
+    return new StoredLabel(descriptor, path, "user.pmesh." + part + ".");
   }
 
   /**
@@ -145,12 +153,21 @@ public final class StoredLabel {
       return true;
     }
     byte[] all = known.join(more).encode();
-    String name = LABEL + Hashing.sha256().hashBytes(all).toString().substring(0, HASH_DIGITS);
+    String name = prefix + Hashing.sha256().hashBytes(all).toString().substring(0, HASH_DIGITS);
     if (!set(name, all)) {
       return false;
     }
     before.keySet().forEach(this::remove);
     return true;
+  }
+
+  void clear() {
+    try {
+      byte[] names = names();
+      namesFrom(prefix, names == null ? new byte[0] : names).forEach(this::remove);
+    } catch (IOException unreadable) {
+      // What stays is a label too many.
+    }
   }
 
   private void remove(String name) {
@@ -173,7 +190,7 @@ public final class StoredLabel {
       return names == null ? null : Map.of();
     }
     Map<String, Label> labels = new HashMap<>();
-    for (String name : namesFrom(LABEL, names)) {
+    for (String name : namesFrom(prefix, names)) {
       byte[] bytes = fetch((into, size) -> get(name, into, size));
       if (bytes == null) {
         // Another writer has put a higher one in its place.

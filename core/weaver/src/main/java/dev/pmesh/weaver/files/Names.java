@@ -1,0 +1,127 @@
+package dev.pmesh.weaver.files;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.policy.Label;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The label of a name that labelled code has given a file or folder. The file itself keeps it, so
+ * it goes when the file does. The folder keeps it until the file is there, and for symbolic links,
+ * which take no attributes.
+ */
+final class Names {
+  private static final String OWN = "name";
+  private static final String LINKS = "links";
+
+  /** Names on their way into a folder that takes no attribute for them. */
+  private static final Set<Coming> UNSTORED = ConcurrentHashMap.newKeySet();
+
+  /** By canonical path, for all names in a folder whose files take no attributes. */
+  private static final Map<String, Label> OF_FOLDERS = new ConcurrentHashMap<>();
+
+  private Names() {}
+
+  /**
+   * Call it after the check of a call that may make the name, and run the result after the call.
+   */
+  static @Nullable Runnable expect(Object path) {
+    Zone zone = Exits.uncheckedWriter();
+    if (zone == null) {
+      return null;
+    }
+    File file = new File(path.toString()).getAbsoluteFile();
+    if (file.exists()) {
+      return null;
+    }
+    Coming name = new Coming(file, zone.label());
+    if (!stores(whileComing(file), name.label)) {
+      UNSTORED.add(name);
+    }
+    return name;
+  }
+
+  private static final class Coming implements Runnable {
+    final File file;
+    final Label label;
+
+    Coming(File file, Label label) {
+      this.file = file;
+      this.label = label;
+    }
+
+    @Override
+    public void run() {
+      boolean link = isALink(file);
+      StoredLabel lasting =
+          link ? ofFolder(file, LINKS) : StoredLabel.of(file.getPath()).ofIts(OWN);
+      if ((link || file.exists()) && !stores(lasting, label)) {
+        OF_FOLDERS.merge(Contents.key(folder(file)), label, Label::join);
+      }
+      whileComing(file).clear();
+      UNSTORED.remove(this);
+    }
+  }
+
+  private static boolean stores(StoredLabel where, Label label) {
+    try {
+      return where.add(label, null);
+    } catch (IOException noRoom) {
+      return false;
+    }
+  }
+
+  /** It looks where the label is first, and then where that moves to. */
+  static Label labelOf(File entry) throws IOException {
+    File file = entry.getAbsoluteFile();
+    Label all = orPublic(whileComing(file).find());
+    for (Coming name : UNSTORED) {
+      all = name.file.getName().equals(file.getName()) ? all.join(name.label) : all;
+    }
+    all = all.join(orPublic(StoredLabel.of(file.getPath()).ofIts(OWN).find()));
+    Label ofLinks = ofFolder(file, LINKS).find();
+    if (ofLinks != null && isALink(file)) {
+      all = all.join(ofLinks);
+    }
+    if (!OF_FOLDERS.isEmpty()) {
+      all = all.join(orPublic(OF_FOLDERS.get(Contents.key(folder(file)))));
+    }
+    // A file that has gone since it was listed has taken its label along.
+    return Places.now() == null || file.exists() || isALink(file)
+        ? all
+        : all.join(orPublic(Places.labelOf(file.getPath())));
+  }
+
+  private static Label orPublic(@Nullable Label label) {
+    return requireNonNullElse(label, Label.PUBLIC);
+  }
+
+  private static StoredLabel whileComing(File file) {
+    return ofFolder(file, "coming-" + Integer.toHexString(file.getName().hashCode()));
+  }
+
+  private static StoredLabel ofFolder(File file, String part) {
+    return StoredLabel.of(folder(file)).ofIts(part);
+  }
+
+  private static String folder(File file) {
+    return requireNonNullElse(file.getParent(), File.separator);
+  }
+
+  private static boolean isALink(File file) {
+    try {
+      return Files.isSymbolicLink(file.toPath());
+    } catch (InvalidPathException noSuchFile) {
+      return false;
+    }
+  }
+}

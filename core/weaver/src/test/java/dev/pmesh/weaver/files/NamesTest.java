@@ -1,0 +1,132 @@
+package dev.pmesh.weaver.files;
+
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.WatchService;
+import java.nio.file.attribute.UserDefinedFileAttributeView;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A name that labelled code makes raises whoever is shown it. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(300)
+class NamesTest {
+  private Path dir;
+  private GuardedProcess app;
+
+  private interface Use {
+    Object of(Path path) throws Exception;
+  }
+
+  @BeforeEach
+  void start(@TempDir Path temporary) throws Exception {
+    dir = temporary.toRealPath();
+    app = new GuardedProcess("file:" + dir + "/*", "matchmaking");
+  }
+
+  @AfterEach
+  void stop() {
+    app.close();
+  }
+
+  private boolean raises(Use read, Path path) throws Exception {
+    return !Label.PUBLIC.covers(app.labelAfter(() -> read.of(path)));
+  }
+
+  private static Object closed(AutoCloseable open) throws Exception {
+    open.close();
+    return open;
+  }
+
+  @Test
+  void eachWayToMakeANameWithEachWayToListIt() throws Exception {
+    Path harmless = Files.createFile(dir.resolve("harmless"));
+    List<Use> makers =
+        List.of(
+            Files::createFile,
+            Files::createDirectory,
+            name -> Files.writeString(name, ""),
+            name -> name.toFile().createNewFile(),
+            name -> name.toFile().mkdir(),
+            name -> closed(new FileOutputStream(name.toFile())),
+            name -> closed(new RandomAccessFile(name.toFile(), "rw")),
+            name ->
+                File.createTempFile(name.getFileName().toString(), "", name.getParent().toFile()),
+            name -> Files.copy(harmless, name),
+            name -> Files.createSymbolicLink(name, harmless),
+            name -> Files.createLink(name, name.resolveSibling("old")),
+            name -> Files.move(name.resolveSibling("old"), name),
+            name -> name.resolveSibling("old").toFile().renameTo(name.toFile()));
+    List<Use> listers =
+        List.of(
+            folder -> folder.toFile().list(),
+            folder -> folder.toFile().listFiles(file -> true),
+            folder -> {
+              try (var all = Files.walk(folder)) {
+                return all.toList();
+              }
+            });
+    for (Use make : makers) {
+      Path secret = Files.createTempDirectory(dir, "");
+      Path open = Files.createTempDirectory(dir, "");
+      Files.createFile(secret.resolve("old"));
+      Files.createFile(open.resolve("old"));
+      app.withFaith(() -> make.of(secret.resolve(FAITH)));
+      app.inPublic(() -> make.of(open.resolve("hiking")));
+      for (Use list : listers) {
+        assertThat(raises(list, secret)).as("maker %s", makers.indexOf(make)).isTrue();
+        assertThat(raises(list, open)).as("maker %s", makers.indexOf(make)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aNameThatWasThereOrIsGoneRaisesNobody() throws Exception {
+    Path report = Files.createFile(dir.resolve("report"));
+    app.withFaith(() -> Files.writeString(report, FAITH));
+    app.withFaith(() -> Files.delete(Files.createFile(dir.resolve(FAITH))));
+    assertThat(raises(folder -> folder.toFile().list(), dir)).isFalse();
+  }
+
+  @Test
+  void aWatcherAndALinksTarget() throws Exception {
+    try (WatchService watcher = dir.getFileSystem().newWatchService()) {
+      var key = dir.register(watcher, ENTRY_CREATE);
+      Use next = folder -> List.of(watcher.take().pollEvents(), key.reset());
+      Path open = Files.createSymbolicLink(dir.resolve("hobby"), Path.of("hiking"));
+      assertThat(raises(next, dir)).isFalse();
+      assertThat(raises(Files::readSymbolicLink, open)).isFalse();
+      app.withFaith(() -> Files.createSymbolicLink(dir.resolve("latest"), Path.of(FAITH)));
+      assertThat(raises(next, dir)).isTrue();
+      assertThat(raises(Files::readSymbolicLink, dir.resolve("latest"))).isTrue();
+    }
+  }
+
+  @Test
+  void aUserDefinedAttribute() throws Exception {
+    Path file = Files.createFile(dir.resolve("photo"));
+    var attributes = Files.getFileAttributeView(file, UserDefinedFileAttributeView.class);
+    Use read = same -> attributes.read("segment", ByteBuffer.allocate(16));
+    app.inPublic(() -> attributes.write("segment", UTF_8.encode("hiking")));
+    assertThat(raises(read, file)).isFalse();
+    app.withFaith(() -> attributes.write("segment", UTF_8.encode(FAITH)));
+    assertThat(raises(read, file)).isTrue();
+  }
+}
