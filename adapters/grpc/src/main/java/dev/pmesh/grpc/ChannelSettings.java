@@ -16,8 +16,8 @@ import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps data out of the text that a channel sends with every request's calls. Public only so that
- * the agent can create it.
+ * Keeps data out of the text that a channel sends with every request's calls, and out of binary
+ * logs. Public only so that the agent can create it.
  */
 @AutoService(Weaving.class)
 public final class ChannelSettings implements Weaving {
@@ -27,6 +27,23 @@ public final class ChannelSettings implements Weaving {
         "io.grpc.ForwardingChannelBuilder2",
         namedOneOf("userAgent", "overrideAuthority").and(not(isBridge())),
         SetText.class);
+    for (String builder : List.of("ForwardingChannelBuilder2", "ForwardingServerBuilder")) {
+      weaver.advise(
+          "io.grpc." + builder,
+          namedOneOf("setBinaryLog").and(not(isBridge())),
+          SetBinaryLog.class);
+    }
+  }
+
+  static final class SetBinaryLog {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) @Nullable Object log) {
+      if (log != null) {
+        throw new RefusedException(
+            RefusedException.Reason.UNTRACEABLE,
+            "a binary log is given every message with no label. Log from an interceptor instead");
+      }
+    }
   }
 
   static final class SetText {

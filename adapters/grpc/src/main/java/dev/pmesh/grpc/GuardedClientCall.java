@@ -56,7 +56,8 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
     this.attempts = new Attempts(guard, method.getFullMethodName(), hasLateMetadata);
     CallOptions watched =
         hasLateMetadata
-            ? options.withStreamTracerFactory(new LateMetadata(attempts, this::stopSoon))
+            ? Tracers.guard(options, () -> responses().zone())
+                .withStreamTracerFactory(new LateMetadata(attempts, this::stopSoon))
             : options;
     this.wire =
         next.newCall(

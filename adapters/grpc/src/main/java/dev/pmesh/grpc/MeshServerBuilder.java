@@ -12,10 +12,12 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
+import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
 import io.grpc.ServerTransportFilter;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
@@ -23,6 +25,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +88,23 @@ public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerB
       interceptors.add(interceptor);
     }
     return this;
+  }
+
+  @Override
+  public MeshServerBuilder addStreamTracerFactory(ServerStreamTracer.Factory factory) {
+    return super.addStreamTracerFactory(Tracers.guard(factory));
+  }
+
+  /** The choice comes before the check, so it is shown what a tracer is. */
+  @Override
+  public MeshServerBuilder callExecutor(ServerCallExecutorSupplier choice) {
+    return super.callExecutor(
+        new ServerCallExecutorSupplier() {
+          @Override
+          public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
+            return choice.getExecutor(call, Tracers.withoutData(headers));
+          }
+        });
   }
 
   @Override

@@ -23,13 +23,18 @@ public final class LogbackEvents {
 
   /** Says whether it has dealt with the event, so that the appender must not. */
   public static boolean divert(Object anyAppender, Object anyEvent) {
-    if (!(anyEvent instanceof ILoggingEvent event)
-        || anyAppender.getClass().getName().equals(Logs.OWN_SINK)) {
+    if (!(anyEvent instanceof ILoggingEvent event)) {
       return false;
     }
     @SuppressWarnings("unchecked") // It has been given such an event.
     Appender<ILoggingEvent> appender = (Appender<ILoggingEvent>) anyAppender;
-    if (Logs.isCovered(() -> isDirect(appender))) {
+    if (Logs.quotesTheWire(event.getLoggerName(), !event.getLevel().isGreaterOrEqual(Level.INFO))
+        && !Logs.OF_THE_WIRE.equals(event.getMessage())) {
+      appender.doAppend(copy(event, event.getLevel(), Logs.OF_THE_WIRE, null, Map.of()));
+      return true;
+    }
+    if (appender.getClass().getName().equals(Logs.OWN_SINK)
+        || Logs.isCovered(() -> isDirect(appender))) {
       return false;
     }
     Zone zone = Exits.zone();

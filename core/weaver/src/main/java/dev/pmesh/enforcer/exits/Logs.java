@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.logs.Marks;
 import dev.pmesh.weaver.logs.Withheld;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,10 @@ public final class Logs {
 
   /** The appender that checks its events against a sink of its own. */
   public static final String OWN_SINK = "dev.pmesh.exits.GuardedAppender";
+
+  /** Stands for the text of an event that {@link #quotesTheWire}. */
+  public static final String OF_THE_WIRE =
+      Withheld.MESSAGE + " [it may quote a connection's bytes, whose label nobody has read]";
 
   /** How many calls of loggers and appenders this thread is in. */
   private static final ThreadLocal<int[]> DEPTH = ThreadLocal.withInitial(() -> new int[1]);
@@ -39,6 +44,17 @@ public final class Logs {
     if (zone != null && Exits.isPublic(zone.label()) && Pass.current() == null && !isInLogger()) {
       Exits.countPublic(zone.gate(), sink(zone));
     }
+  }
+
+  /**
+   * Whether an event may show bytes that came in before their check, or go out for another request.
+   * No zone answers for those, so no log may have them.
+   *
+   * @param fine whether its level is below INFO
+   */
+  public static boolean quotesTheWire(@Nullable String logger, boolean fine) {
+    return logger != null
+        && (Family.WIRE_LOGS.has(logger) || (fine && Family.TRANSPORTS.has(logger)));
   }
 
   public static String sink(Zone zone) {

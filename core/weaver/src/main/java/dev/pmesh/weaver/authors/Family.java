@@ -11,6 +11,10 @@ public enum Family {
   /** The clients under its adapters, and other code whose tasks serve every request at once. */
   CLIENTS,
 
+  /** Loggers whose events below INFO may quote what crosses a connection. */
+  TRANSPORTS,
+  /** Loggers that do so at any level. */
+  WIRE_LOGS,
   /** These run one piece of the application's code, and end. */
   ONE_JOB,
 

@@ -30,6 +30,11 @@ final class JulEvents {
       // Dropped here, so that a level that changes meanwhile lets nothing out unchecked.
       return true;
     }
+    if (Logs.quotesTheWire(logger.getName(), event.getLevel().intValue() < Level.INFO.intValue())) {
+      event.setMessage(Logs.OF_THE_WIRE);
+      event.setParameters(null);
+      event.setThrown(null);
+    }
     render(event);
     Zone holder = Logs.holder(List.of(), event.getThrown());
     if (holder == null) {

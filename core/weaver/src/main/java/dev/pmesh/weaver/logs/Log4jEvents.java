@@ -34,9 +34,7 @@ final class Log4jEvents {
    */
   static boolean divert(Object anyLogger, Object[] arguments) {
     Logger logger = (Logger) anyLogger;
-    if (Logs.isCovered(() -> isDirect(logger))) {
-      return false;
-    }
+
     boolean callerFirst = arguments[0] instanceof String;
     String caller = requireNonNullElse((String) arguments[callerFirst ? 0 : 2], CALLER);
     Level level = (Level) arguments[callerFirst ? 1 : 0];
@@ -44,6 +42,14 @@ final class Log4jEvents {
     Message message =
         requireNonNullElse((Message) arguments[arguments.length - 2], new SimpleMessage(""));
     Throwable failure = (Throwable) arguments[arguments.length - 1];
+    if (Logs.quotesTheWire(logger.getName(), !level.isMoreSpecificThan(Level.INFO))
+        && !String.valueOf(message.getFormattedMessage()).startsWith(Withheld.MESSAGE)) {
+      logger.logMessage(caller, level, null, new SimpleMessage(Logs.OF_THE_WIRE), null);
+      return true;
+    }
+    if (Logs.isCovered(() -> isDirect(logger))) {
+      return false;
+    }
     Zone zone = Exits.zone();
     Logs.render(message::getFormattedMessage);
     if (zone != null) {
