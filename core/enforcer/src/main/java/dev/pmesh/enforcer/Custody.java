@@ -87,11 +87,19 @@ public final class Custody {
     return zone == null ? Scope.unzoned(strand).label() : zone.label();
   }
 
-  /** A count that changes whenever this thread's work is offered a label, even one that it has. */
+  /**
+   * A count that changes whenever this thread's work is offered a label, even one that it has. To
+   * come back from a labelled zone is such an offer.
+   */
   public static long reads() {
     Strand strand = Strand.current();
     Zone zone = Scope.zoneOf(strand);
     return (long) strand.reads + (zone == null ? 0 : zone.reads());
+  }
+
+  /** The thread takes some of its work's own data from where no barrier sees it. */
+  public static void readOwnData() {
+    Strand.current().offer(held());
   }
 
   /** The part of {@link #reads} that all threads of a zone share. */
@@ -102,6 +110,7 @@ public final class Custody {
   /** Has this thread hold one more label in no zone, until the result is run. */
   public static Runnable lend(Label label, String origin) {
     Strand strand = Strand.current();
+    strand.offer(label);
     Rise before = strand.lent;
     strand.lent = before.with(label, origin);
     return () -> strand.lent = before;

@@ -322,6 +322,9 @@ public final class Scope implements AutoCloseable {
     if (opener == Opener.ENTRY) {
       zone().markOver();
     }
+    if (opener != Opener.WRAPPER) {
+      strand.offer(held.label());
+    }
     if (opener != Opener.WRAPPER && enclosing == null) {
       strand.past = strand.past.join(held.label());
     } else if (opener != Opener.WRAPPER && enclosing != null && enclosing.held.zone == null) {

@@ -25,7 +25,7 @@ public final class Strand {
   /** See {@link Custody#lend}. */
   Rise lent = Rise.NONE;
 
-  /** How often it has been offered a label in no zone. */
+  /** How often it has been offered a label that no present zone has counted. */
   int reads;
 
   private Strand() {}

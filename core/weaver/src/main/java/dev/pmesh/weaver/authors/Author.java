@@ -3,6 +3,7 @@ package dev.pmesh.weaver.authors;
 import com.google.common.base.Splitter;
 import java.net.URL;
 import java.security.CodeSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,11 +59,29 @@ public enum Author {
 
   /** Takes the class's jar and top package for the application's. */
   public static void recognise(Class<?> type) {
+    requireBarriers(type);
     PACKAGES.addIfAbsent(type.getPackageName() + ".");
     HOMES.add(topPackage(type));
     // A jar that holds the enforcer too holds all the libraries.
     if (!location(type).isEmpty() && !location(type).equals(location(Author.class))) {
       HOMES.add(location(type));
+    }
+  }
+
+  /** An application in a listed library's package would be taken for that library. */
+  private static void requireBarriers(Class<?> application) {
+    if (isWoven(application)
+        || Family.LAUNCHED.has(application)
+        || application.getName().startsWith("dev.pmesh.")) {
+      return;
+    }
+    boolean inAJar = location(application).matches("|.*\\.jar(!/)?");
+    if (!inAJar
+        || Arrays.stream(application.getDeclaredMethods())
+            .anyMatch(method -> method.getName().equals("main"))) {
+      throw new IllegalStateException(
+          ("%s is in a package that the agent takes for a library's, so what it stores would have no label. Add the line %s\\..* to a resource META-INF/pmesh/woven.txt")
+              .formatted(application.getName(), application.getPackageName()));
     }
   }
 

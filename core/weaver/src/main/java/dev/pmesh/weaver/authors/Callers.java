@@ -42,6 +42,21 @@ public final class Callers {
                 .anyMatch(Callers::isOfTheApplicationItself));
   }
 
+  /** Whether woven code is calling, through nothing but the JDK and frameworks. */
+  public static boolean isForWovenCode() {
+    return walk(
+        frames ->
+            frames
+                .<Class<?>>map(StackFrame::getDeclaringClass)
+                .takeWhile(type -> !Family.LAUNCHED.has(type))
+                .dropWhile(
+                    type ->
+                        type.getClassLoader() == null
+                            || Treatment.of(type.getName()) == Treatment.OPAQUE)
+                .limit(1)
+                .anyMatch(Author::isWoven));
+  }
+
   /** The first caller that is not another form of the advised method. */
   public static Optional<StackFrame> direct() {
     String advised = walk(frames -> frames.findFirst().orElseThrow().getMethodName());

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a class gets the heap's barriers, by its name. The list is {@code classes.txt}. */
 public enum Treatment {
@@ -30,14 +31,22 @@ public enum Treatment {
       Pattern.compile(
           "\\$(\\$(Spring|Enhancer|FastClass|Lambda)|Hibernate|Mockito|ByteBuddy|Proxy\\d)|_(Accessor|Instantiator)_");
 
-  /** The name may have dots or slashes. */
+  /** For a class that code names. The name may have dots or slashes. */
   public static Treatment of(String className) {
     String name = className.replace('/', '.');
     Treatment listed = name.startsWith("[") ? OPAQUE : byPrefix(name);
-    if (listed != WOVEN && !ASKED_FOR.matcher(name).matches()) {
-      return listed;
-    }
-    return GENERATED.matcher(name).find() ? PLUMBING : WOVEN;
+    return listed == WOVEN || ASKED_FOR.matcher(name).matches() ? WOVEN : listed;
+  }
+
+  /** For a class that is defined. It is a proxy only if it is named as one and has no file. */
+  public static Treatment of(String className, @Nullable ClassLoader loader) {
+    Treatment listed = of(className);
+    return listed == WOVEN
+            && GENERATED.matcher(className).find()
+            && (loader == null
+                || loader.getResource(className.replace('.', '/') + ".class") == null)
+        ? PLUMBING
+        : listed;
   }
 
   private static Treatment byPrefix(String name) {

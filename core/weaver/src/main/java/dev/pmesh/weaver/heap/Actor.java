@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.weaver.authors.Callers;
 import org.jspecify.annotations.Nullable;
 
 /** The work on this thread, as a writer and a reader of the heap. */
@@ -22,7 +23,7 @@ final class Actor {
 
   /** Null if a write needs no stamp. */
   static @Nullable Label labelOfWrites(@Nullable Zone zone) {
-    Label held = zone == null ? Custody.held() : zone.label();
+    Label held = zone == null ? Custody.held().join(Variables.untracked()) : zone.label();
     if (Label.PUBLIC.covers(held) || (zone != null && zone.gate().hasOneLabel())) {
       return null;
     }
@@ -47,7 +48,10 @@ final class Actor {
     }
   }
 
-  /** Any code may have read a place, such as a server's between two requests. */
+  /**
+   * Other code has read a place. The thread keeps the label only if that was for woven code, and
+   * not for a server between two requests.
+   */
   static void pass(@Nullable Stamp stamp) {
     if (stamp != null) {
       raise(stamp, false);
@@ -76,10 +80,9 @@ final class Actor {
     Initialisation unfed = Initialisation.unfed();
     Label label = stamp.label();
     if (!Custody.covers(label) && !Custody.wasReleased(stamp.request(), label)) {
-      if (keep) {
-        Custody.gainOrKeep(label, stamp.site().origin());
-      } else {
-        Custody.gain(label, stamp.site().origin());
+      String origin = stamp.site().origin();
+      if (!Custody.gain(label, origin) && (keep || Callers.isForWovenCode())) {
+        Custody.gainOrKeep(label, origin);
       }
     }
     if (unfed != null) {

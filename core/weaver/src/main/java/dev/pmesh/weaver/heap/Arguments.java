@@ -29,6 +29,12 @@ final class Arguments {
         || (types.length == 4 && (name.equals("getChars") || name.equals("getBytes")))) {
       return 2;
     }
+    if (owner.startsWith("java/")
+        && name.matches("(en|de)code")
+        && types.length > 1
+        && FILLED.matcher(types[1].getInternalName()).matches()) {
+      return 1;
+    }
 
     for (int i = 0; i < types.length; i++) {
 
@@ -82,6 +88,8 @@ final class Arguments {
   }
 
   private static boolean mayHaveAStamp(Type type) {
-    return Code.isReference(type) && Treatment.of(type.getInternalName()) != Treatment.PLUMBING;
+    return Code.isReference(type)
+        && (Treatment.of(type.getInternalName()) != Treatment.PLUMBING
+            || Role.HOLDER.lists(type.getInternalName()));
   }
 }

@@ -1,5 +1,9 @@
 package dev.pmesh.weaver.heap;
 
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
@@ -27,7 +31,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * The only barriers in a framework's own code. To read an array that it has found as an object,
  * wherever that was, it must cast it or ask for its length by reflection. Either reads it as a
  * whole. Its stores in such a method, or by reflection, stamp an array that it was {@link Shown}.
- * It stamps any map's entry whose value it sets, as an entry has no way back to its map.
+ * It stamps any map's entry whose value it sets, as an entry has no way back to its map. And its
+ * own objects look for their stamps when any code lists or prints them.
  */
 final class ArrayCasts {
   private static final String REFLECTION = "java/lang/reflect/Array";
@@ -38,16 +43,24 @@ final class ArrayCasts {
   private static final Set<String> GIVE_A_COPY =
       Set.of("clone", "toArray", "copyOf", "copyOfRange", "newInstance");
 
+  static final Set<String> SHOW_THE_CONTENTS =
+      Set.of("iterator", "entrySet", "keySet", "values", "toString");
+
   private ArrayCasts() {}
 
   /** Whether a class that has such a step must have this constant. */
   static boolean isASign(String constant) {
-    return constant.startsWith("[") || constant.equals(REFLECTION) || constant.equals(SET_VALUE);
+    return constant.startsWith("[")
+        || constant.equals(REFLECTION)
+        || constant.equals(SET_VALUE)
+        || SHOW_THE_CONTENTS.contains(constant);
   }
 
   /** Null if the class is to stay as it is. */
   static byte @Nullable [] weave(byte[] file, boolean loaded) {
-    if (!mayHaveAStep(file)) {
+    if (!mayHaveAStep(file)
+        && Code.parse(file, ClassReader.SKIP_CODE).methods.stream()
+            .noneMatch(ArrayCasts::showsTheContents)) {
       return null;
     }
     ClassNode type = Code.parse(file, 0);
@@ -58,9 +71,18 @@ final class ArrayCasts {
     for (MethodNode method : type.methods) {
       int size = method.instructions.size();
       weaveStores(type.name, method, weave(method));
+      if (showsTheContents(method)) {
+        method.instructions.insert(Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
+      }
       changed |= method.instructions.size() > size;
     }
     return changed ? Code.write(type) : null;
+  }
+
+  private static boolean showsTheContents(MethodNode method) {
+    return SHOW_THE_CONTENTS.contains(method.name)
+        && method.desc.startsWith("()")
+        && (method.access & (ACC_STATIC | ACC_ABSTRACT | ACC_NATIVE | ACC_BRIDGE)) == 0;
   }
 
   static boolean weave(MethodNode method) {

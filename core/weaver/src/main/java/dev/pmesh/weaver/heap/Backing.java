@@ -4,11 +4,12 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.authors.Treatment;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.PerClass;
-import java.io.OutputStream;
+import java.io.Flushable;
 import java.lang.reflect.Field;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -45,14 +46,14 @@ final class Backing {
           Iterator.class,
           Enumeration.class,
           Appendable.class,
-          OutputStream.class,
+          Flushable.class,
           Buffer.class);
 
   /** Fields that lead away from the contents: views that are kept for reuse, and the like. */
   private static final Pattern LEADS_AWAY =
       Pattern.compile(
           "(?i).*(keySet|values|entrySet|entries|keys|view|asMap|inverse|cellSet|rowMap|columnMap|elementSet)"
-              + "|descending.*|defaults|textOut|charOut|psOut");
+              + "|descending.*|defaults|textOut|charOut|psOut|formatter");
 
   private static final Set<String> UNTYPED_LINKS =
       Set.of("java.util.Arrays$ArrayList.a", "java.nio.DirectByteBuffer.att");
@@ -80,6 +81,8 @@ final class Backing {
   /** The fields in which a framework's object may keep an array that it was {@link Shown}. */
   private final long[] arrays;
 
+  final boolean isCache;
+
   /** The effect of any call that only reads such an object as a whole. */
   final Effect reading = new Reading();
 
@@ -105,12 +108,16 @@ final class Backing {
       base = base.getSuperclass();
     }
     this.type = type;
+    this.isCache = Role.CACHE.covers(type);
     this.scratch = Scratch.includes(type);
     this.shadows = Shadows.of(type);
     this.ofJdk = base.getClassLoader() == null;
     this.container =
         holdsContents(base) || base.getPackageName().equals("java.util.concurrent.atomic");
-    this.inert = !type.isArray() && Treatment.of(base.getName()) == Treatment.PLUMBING;
+    this.inert =
+        !type.isArray()
+            && Treatment.of(base.getName(), base.getClassLoader()) == Treatment.PLUMBING
+            && !Role.HOLDER.covers(base);
     this.hashTable =
         HashMap.class.isAssignableFrom(type)
             || ConcurrentHashMap.class.isAssignableFrom(type)
@@ -119,7 +126,7 @@ final class Backing {
     this.keepsKeys = ofJdk && !type.getName().contains("EntrySet");
     this.entry = Map.Entry.class.isAssignableFrom(type);
 
-    Field field = container && !inert && !hashTable ? linkOf(base) : null;
+    Field field = inert || hashTable ? null : linkOf(base, container);
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
     this.arrays =
         fieldsOf(ofJdk || inert ? Object.class : base).stream()
@@ -164,15 +171,24 @@ final class Backing {
         || Role.CONTAINER.covers(type);
   }
 
-  /** The outer object of an inner class, or else the first field that can hold contents. */
-  private static @Nullable Field linkOf(Class<?> type) {
+  /**
+   * The outer object of an inner class, or else the stream that it writes to, or else the first
+   * field that can hold contents. Only a stream counts for what is no container.
+   */
+  private static @Nullable Field linkOf(Class<?> type, boolean container) {
     return fieldsOf(type).stream()
-        .filter(Backing::leadsToContents)
-        .min(Comparator.comparing(field -> !field.getName().startsWith("this$")))
+        .filter(field -> leadsToContents(field) && (container || isAnOutput(field)))
+        .min(
+            Comparator.comparing((Field field) -> !field.getName().startsWith("this$"))
+                .thenComparing(field -> !isAnOutput(field)))
         .orElse(null);
   }
 
-  private static List<Field> fieldsOf(Class<?> type) {
+  private static boolean isAnOutput(Field field) {
+    return Flushable.class.isAssignableFrom(field.getType());
+  }
+
+  static List<Field> fieldsOf(Class<?> type) {
     try {
       return Members.instanceFields(type);
     } catch (NoClassDefFoundError namesAnAbsentClass) {
@@ -200,6 +216,30 @@ final class Backing {
     if (Actor.labelOfWrites(Custody.peekZone()) != null) {
       of(holder.getClass()).write(holder, site);
     }
+  }
+
+  /** As {@link #writeThrough}, for a new object, which may be a container that cannot change. */
+  static void fill(Object made, Site site) {
+    Backing backing = of(made.getClass());
+    if (!backing.isFrozen()) {
+      writeThrough(made, site);
+    } else if (!(made instanceof Map<?, ?> map
+        ? map.isEmpty()
+        : ((Collection<?>) made).isEmpty())) {
+      Stamps.write(made, site); // All code shares the empty ones.
+    }
+  }
+
+  /** Whether it is one of the JDK's collections that cannot change. */
+  boolean isFrozen() {
+    return inert
+        && type.getPackageName().equals("java.util")
+        && (Map.class.isAssignableFrom(type) || Collection.class.isAssignableFrom(type));
+  }
+
+  /** Whether a call leaves such an object with nothing of its caller's. */
+  boolean isInert() {
+    return inert;
   }
 
   boolean isContainer() {
@@ -245,13 +285,22 @@ final class Backing {
     }
   }
 
+  /** As {@link #read}, for code that may not be woven. */
+  void pass(Object holder) {
+    Actor.pass(Stamps.inTheTable(holder));
+    Object contents = innermost(holder);
+    if (contents != holder) {
+      Actor.pass(Stamps.inTheTable(contents));
+    }
+  }
+
   /** Stamps the innermost object, and each library's on the way, which may have more state. */
   void write(Object holder, Site site) {
     Backing backing = this;
     Object each = holder;
     for (int depth = 1; !backing.inert; depth++) {
       Object next = depth < MAX_DEPTH ? backing.next(each) : null;
-      if (next == null || !backing.ofJdk) {
+      if (next == null || !backing.ofJdk || !backing.container) {
         if (backing.entry) {
           Memory.LINKED.watch(ENTRY_VALUE);
         }

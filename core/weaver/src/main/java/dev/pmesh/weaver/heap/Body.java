@@ -43,9 +43,15 @@ final class Body {
   /**
    * An instruction that can be reached, with the state before it.
    *
+   * @param next the instruction that followed it
    * @param early whether it is a constructor's, and {@code super()} has yet to return
    */
-  record Step(AbstractInsnNode code, Frame<BasicValue> state, int line, boolean early) {
+  record Step(
+      AbstractInsnNode code,
+      Frame<BasicValue> state,
+      int line,
+      @Nullable AbstractInsnNode next,
+      boolean early) {
     /** The operand so far below the top of the stack. */
     BasicValue operand(int depth) {
       return state.getStack(state.getStackSize() - 1 - depth);
@@ -68,7 +74,7 @@ final class Body {
       } else if (code instanceof FrameNode frame) {
         early = frame.local.contains(Opcodes.UNINITIALIZED_THIS);
       } else if (state != null && code.getOpcode() >= 0) {
-        Step step = new Step(code, state, line, early);
+        Step step = new Step(code, state, line, Code.next(code), early);
         steps.add(step);
         early = early && !callsSuper(step);
       }

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
+import static org.objectweb.asm.Opcodes.V1_7;
 
 import dev.pmesh.weaver.authors.Treatment;
 import java.util.Arrays;
@@ -33,6 +34,9 @@ final class CallWeaver {
 
   private static final Pattern MOVES_A_CURSOR =
       Pattern.compile("position|limit|order|flip|rewind|mark|reset|clear");
+
+  private static final Pattern SUPPLIER =
+      Pattern.compile("(java/util/function|com/google/common/base)/Supplier");
 
   private final Body body;
   private final Body.Step step;
@@ -97,9 +101,8 @@ final class CallWeaver {
   private void weave() {
     AbstractInsnNode end = step.code().getNext();
     InsnList barriers = onArguments();
-    // A map that is bounded asks for its own size in each put.
     if (hasAnEffect(call)
-        && !body.method.name.equals("removeEldestEntry")
+        && !Evictions.asksItsOwnSize(body, step)
         && (isStatic() || needsABarrier(receiver()))) {
       barriers.add(onReceiver());
     }
@@ -142,6 +145,8 @@ final class CallWeaver {
           ? JDK_SETTING.matcher(call.name).matches()
           : (STATIC_SETTING.matcher(call.name).matches()
                   && Treatment.of(call.owner) == Treatment.OPAQUE)
+              || (Effects.GIVES_A_CONTEXT.matcher(call.name).matches()
+                  && !call.owner.startsWith("dev/pmesh/"))
               || call.owner.equals("io/micrometer/core/instrument/Metrics");
     }
     return !call.name.equals(Code.CONSTRUCTOR)
@@ -201,6 +206,15 @@ final class CallWeaver {
                 Code.hook("collectInto")));
         code.add(replace(i));
       }
+      if (mayBeAMemoizer(i)) {
+        code.add(
+            Code.of(
+                Code.load(slots[i]),
+                Code.op(DUP),
+                LambdaWeaver.referenceToGet(types[i], position),
+                Code.hook("supplier")));
+        code.add(replace(i));
+      }
     }
     if (stamps) {
       code.add(lend(written, Loan.TO_WRITE));
@@ -236,6 +250,14 @@ final class CallWeaver {
     return step.operand(types.length - 1 - index);
   }
 
+  /** A memoizer has its barriers at its callers, so code that has none gets a bridge to it. */
+  private boolean mayBeAMemoizer(int index) {
+    return SUPPLIER.matcher(types[index].getInternalName()).matches()
+        && (body.owner.version & 0xFFFF) >= V1_7
+        && !(index == types.length - 1
+            && step.code().getPrevious() instanceof InvokeDynamicInsnNode);
+  }
+
   private boolean suppliesAStreamsResult(Type type) {
     return call.owner.startsWith("java/util/stream/")
         && !call.name.equals("generate")
@@ -253,7 +275,7 @@ final class CallWeaver {
     int effect = receiver + 1;
     int last = types.length - 1;
     Type result = Type.getReturnType(call.desc);
-    boolean used = result.getSize() > 0 && !Code.isIn(Code.next(step.code()), POP, POP2);
+    boolean used = result.getSize() > 0 && !Code.isIn(step.next(), POP, POP2);
     Call site = new Call(position, call, used, isStatic() ? null : Origins.field(receiver()));
 
     InsnList code =

@@ -75,6 +75,7 @@ final class ClassWeaver {
         fields.weave(step);
         CallWeaver.weave(body, step, body.position(step));
         LambdaWeaver.weave(body, step);
+        Evictions.weave(body, step);
       }
       body.finish();
     }

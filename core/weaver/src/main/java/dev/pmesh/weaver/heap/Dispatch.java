@@ -1,10 +1,12 @@
 package dev.pmesh.weaver.heap;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +128,7 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onReadWrapperInJdk(Object wrapper) {
-    onReadInJdk(Backing.of(wrapper.getClass()).innermost(wrapper));
+    Backing.of(wrapper.getClass()).pass(wrapper);
   }
 
   @Override
@@ -262,5 +264,38 @@ final class Dispatch extends Hooks implements Memory {
   protected MethodHandle onReference(MethodHandles.Lookup caller, int site)
       throws ReflectiveOperationException {
     return ((MethodReference) Site.numbered(site)).bridge(caller);
+  }
+
+  @Override
+  protected void onGiveResult(Object variables) {
+    ((Variables) variables).giveResult();
+  }
+
+  @Override
+  protected long onBeforeMaking(Class<?> type) {
+    return ReflectedFields.isWoven(type) ? Custody.reads() : NOT_WOVEN;
+  }
+
+  @Override
+  protected void onMade(Object object, @Nullable Object @Nullable [] given, long before) {
+    Making.made(object, given, before);
+  }
+
+  @Override
+  protected void onWriteNewField(Object holder, @Nullable Object value, int site) {
+    // What is made in no zone is made for a server, whose places have no stamps.
+    if (Custody.peekZone() == null) {
+      onWriteField(holder, value, site);
+    }
+  }
+
+  @Override
+  protected void onReadEldest(Object map, Map.Entry<?, ?> eldest) {
+    Evictions.read(map, eldest);
+  }
+
+  @Override
+  protected boolean isAMemoizer(Object supplier) {
+    return Backing.of(supplier.getClass()).isCache;
   }
 }

@@ -1,6 +1,6 @@
 package dev.pmesh.weaver.heap;
 
-import dev.pmesh.weaver.authors.Treatment;
+import dev.pmesh.enforcer.Custody;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
@@ -15,6 +15,9 @@ final class Effects {
           "(add|put|set|lazySet|remove|poll|pop|push|offer|append|insert|replace|compute|merge|retain"
               + "|clear|getAnd|compareAnd|weakCompareAnd|increment|decrement|update|accumulate|register"
               + "|write|print|printf|println|delete|store|forcePut|\\w+ThenReset|with(?=Array|Object))([A-Z].*)?");
+
+  /** A library's static method of such a name gives what it keeps for the present request. */
+  static final Pattern GIVES_A_CONTEXT = Pattern.compile("current(Context)?");
 
   /** These store nothing, also if they return nothing. */
   private static final Pattern PASSES_ON =
@@ -42,7 +45,7 @@ final class Effects {
 
   private static final Effect ASKS_THE_REQUEST =
       (receiver, first, last) -> {
-        Initialisation.feed();
+        Custody.readOwnData();
         return null;
       };
 
@@ -50,6 +53,9 @@ final class Effects {
 
   /** Null if the call needs no barrier. */
   static @Nullable Effect of(Call call, Class<?> receiver) {
+    if (call.isStatic() && call.isNamed(GIVES_A_CONTEXT)) {
+      return ASKS_THE_REQUEST;
+    }
     if (call.isStatic() && receiver == String.class) {
       return Role.names(call.owner())
           ? new DirectCall.Marker(call)
@@ -79,7 +85,11 @@ final class Effects {
     if (Role.CACHE.covers(receiver)) {
       return CacheUse.effectOf(call, receiver);
     }
-    if (Treatment.of(base.getName()) == Treatment.PLUMBING || Role.SERVICE.covers(receiver)) {
+    Backing backing = Backing.of(receiver);
+    if (backing.isFrozen()) {
+      return backing.reading;
+    }
+    if (backing.isInert() || Role.SERVICE.covers(receiver)) {
       return call.isUsed() && Role.REQUEST.covers(receiver) ? ASKS_THE_REQUEST : null;
     }
     if (ConcurrentMap.class.isAssignableFrom(base) && base.getClassLoader() != null) {
@@ -90,7 +100,6 @@ final class Effects {
             && (Map.class.isAssignableFrom(receiver)
                 ? call.isNamed(BY_KEY)
                 : Set.class.isAssignableFrom(receiver) && call.isNamed(BY_MEMBER));
-    Backing backing = Backing.of(receiver);
     Access.Write write = writeOf(call);
     return write == Access.Write.NEVER && !keyed && !call.storesItsFunctionsResult()
         ? backing.reading

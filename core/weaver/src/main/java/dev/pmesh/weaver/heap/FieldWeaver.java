@@ -36,7 +36,7 @@ import org.objectweb.asm.tree.analysis.BasicValue;
  * Puts barriers around a method's loads and stores of fields and of arrays' elements.
  *
  * @param madeInScopes whether a constructor of the class may have data that its caller has not.
- *     What it stores then needs barriers, also in a final field
+ *     What it stores then needs a stamp in a zone too
  */
 record FieldWeaver(Body body, boolean madeInScopes) {
   /** By opcode from {@code IALOAD} or {@code IASTORE} on. The rest are narrower integers. */
@@ -110,7 +110,7 @@ record FieldWeaver(Body body, boolean madeInScopes) {
 
   private void getField(Body.Step step, FieldInsnNode field) {
     boolean captured = isCaptured(field.name);
-    if (isPrivate(step.operand(0)) || (isFixed(field) && !captured) || onlyCounts(field, DUP)) {
+    if (isPrivate(step.operand(0)) || isAScope(field) || onlyCounts(field, DUP)) {
       return;
     }
     InsnList read = Code.tuck(Type.getType(field.desc).getSize());
@@ -123,31 +123,42 @@ record FieldWeaver(Body body, boolean madeInScopes) {
               name,
               Code.hook("readShadow")));
     } else {
-      read.add(Code.of(name, Code.hook("readField")));
+      read.add(Code.of(name, Code.hook(isOwn(field, ACC_FINAL) ? "readFinalField" : "readField")));
     }
     body.before(step, Code.of(Code.op(DUP)));
     body.after(step, read);
   }
 
-  /** A hash code that is kept for later tells nothing that the other fields do not. */
   private void putField(Body.Step step, FieldInsnNode field) {
-    if (!isPrivate(step.operand(1))
-        && !(step.early() && Origins.isUnderConstruction(step.operand(1)))
-        && !isFixed(field)
-        && !body.method.name.equals("hashCode")) {
-      Site site = new FieldSite(body.position(step), field.owner, field.name);
-      write(step, Type.getType(field.desc), Code.of(Code.op(DUP)), site, "writeField");
+    boolean ofThis = Origins.isUnderConstruction(step.operand(1));
+    if ((ofThis ? step.early() : body.isPrivate(step.operand(1)))
+        || isAScope(field)
+        || keepsAHashCode(field)) {
+      return;
     }
+    boolean isNew = (ofThis || isOwn(field, ACC_FINAL)) && !madeInScopes;
+    Site site = new FieldSite(body.position(step), field.owner, field.name);
+    write(
+        step,
+        Type.getType(field.desc),
+        Code.of(Code.op(DUP)),
+        site,
+        isNew ? "writeNewField" : "writeField");
+  }
+
+  /** A hash code that is kept for later tells nothing that the other fields do not. */
+  private boolean keepsAHashCode(FieldInsnNode field) {
+    return (body.method.name + body.method.desc).equals("hashCode()I")
+        && field.desc.matches("[IZ]|Ljava/lang/Integer;");
   }
 
   private boolean isPrivate(BasicValue holder) {
     return body.isPrivate(holder) && !(madeInScopes && Origins.isUnderConstruction(holder));
   }
 
-  /** Whether whoever has the object has the label of the field already. A scope is no data. */
-  private boolean isFixed(FieldInsnNode field) {
-    return isOwn(field, ACC_FINAL)
-        && (!madeInScopes || field.desc.endsWith(VariableWeaver.SCOPE + ";"));
+  /** A scope is no data. */
+  private boolean isAScope(FieldInsnNode field) {
+    return isOwn(field, ACC_FINAL) && field.desc.endsWith(VariableWeaver.SCOPE + ";");
   }
 
   private void accessStatic(Body.Step step, FieldInsnNode field) {

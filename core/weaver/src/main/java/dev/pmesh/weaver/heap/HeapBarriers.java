@@ -132,7 +132,7 @@ public final class HeapBarriers implements Weaving {
       if (isOfJdk(type.getClassLoader()) || type.isHidden() || type.isArray()) {
         return ofJdk.contains(name);
       }
-      Treatment treatment = Treatment.of(name);
+      Treatment treatment = Treatment.of(name, type.getClassLoader());
       if (treatment != Treatment.OPAQUE || !constants.anyText(type, ArrayCasts::isASign)) {
         return treatment == Treatment.WOVEN;
       }
@@ -158,7 +158,7 @@ public final class HeapBarriers implements Weaving {
         if (isOfJdk(loader)) {
           return ofJdk.contains(name) ? JdkWeaver.weave(file) : null;
         }
-        return switch (Treatment.of(name)) {
+        return switch (Treatment.of(name, loader)) {
           case WOVEN -> ClassWeaver.weave(file, requireNonNull(loader), loaded);
           case OPAQUE -> ArrayCasts.weave(file, loaded != null);
           case PLUMBING -> null;

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,13 @@ public abstract class Hooks extends SlowPaths {
   /** After a load. The stamp is read second, since a writer sets it first. */
   public static void readField(Object holder, int name) {
     VarHandle.loadLoadFence();
+    if (isStamped(name)) {
+      readFieldSlowly(holder, name);
+    }
+  }
+
+  /** Its stamp was set before any other code had the object. */
+  public static void readFinalField(Object holder, int name) {
     if (isStamped(name)) {
       readFieldSlowly(holder, name);
     }
@@ -406,5 +414,49 @@ public abstract class Hooks extends SlowPaths {
   /** Gives a method reference that runs as the first does, and is serialised as the second is. */
   public static Object serialisable(Object bridged, Object plain, int site) {
     return slow.onSerialisable(bridged, plain, site);
+  }
+
+  @OutOfLine
+  public static void giveResult(Object variables) {
+    slow.onGiveResult(variables);
+  }
+
+  /** Reflection is about to call it. Gives what {@link #made} needs. */
+  @OutOfLine
+  public static long beforeMaking(Member constructor) {
+    Class<?> type = constructor.getDeclaringClass();
+    return on && type.getClassLoader() != null && !type.isHidden()
+        ? slow.onBeforeMaking(type)
+        : NOT_WOVEN;
+  }
+
+  @OutOfLine
+  public static void made(Object object, @Nullable Object @Nullable [] given, long before) {
+    if (before != NOT_WOVEN) {
+      slow.onMade(object, given, before);
+    }
+  }
+
+  /** A constructor stores to its own object. */
+  @OutOfLine
+  public static void writeNewField(Object holder, @Nullable Object value, int site) {
+    if (on) {
+      slow.onWriteNewField(holder, value, site);
+    }
+  }
+
+  @OutOfLine
+  public static void readEldest(Object map, @Nullable Object eldest) {
+    if (mayBeStamped(map) && eldest instanceof Map.Entry<?, ?> entry) {
+      slow.onReadEldest(map, entry);
+    }
+  }
+
+  /** Gives which of the two to pass to code with no barriers. */
+  @OutOfLine
+  public static @Nullable Object supplier(@Nullable Object plain, Object bridged) {
+    return plain != null && !plain.getClass().isHidden() && slow.isAMemoizer(plain)
+        ? bridged
+        : plain;
   }
 }

@@ -52,15 +52,6 @@ final class Initialisation implements Runnable {
     return Label.PUBLIC.covers(current.fromTheHeap) ? null : current.fromTheHeap;
   }
 
-  /** The thread asks an object that may answer with any of its request's data. */
-  static void feed() {
-    if (RUNNING.intValue() > 0) {
-      for (Initialisation each = CURRENT.get(); each != null; each = each.enclosing) {
-        each.fromTheHeap = each.fromTheHeap.join(Custody.held());
-      }
-    }
-  }
-
   void hasRead(Label label) {
     fromTheHeap = fromTheHeap.join(label);
     reads = Custody.reads();

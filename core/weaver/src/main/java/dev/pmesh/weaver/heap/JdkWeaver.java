@@ -7,23 +7,30 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.LLOAD;
+import static org.objectweb.asm.Opcodes.LSTORE;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import com.google.common.base.Splitter;
 import dev.pmesh.weaver.runtime.PerClass;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Puts barriers in the JDK's reflection and serialisation, and read barriers in its containers. A
@@ -36,6 +43,8 @@ final class JdkWeaver {
       Map.of(
           "java/lang/reflect/Field",
           JdkWeaver::weaveReflection,
+          "java/lang/reflect/Constructor",
+          JdkWeaver::weaveConstruction,
           "java/lang/reflect/Method",
           JdkWeaver::weaveInvocation,
           "java/lang/invoke/MethodHandles$Lookup",
@@ -53,12 +62,25 @@ final class JdkWeaver {
               "lang/StringBuilder lang/StringBuffer io/ByteArrayOutputStream io/CharArrayWriter util/ArrayList"
                   + " util/LinkedList util/ArrayDeque util/Vector util/PriorityQueue util/Arrays$ArrayList"
                   + " util/HashMap util/LinkedHashMap util/HashSet util/TreeMap util/EnumMap util/RegularEnumSet"
-                  + " util/Hashtable util/IdentityHashMap util/BitSet util/StringJoiner"
+                  + " util/Hashtable util/WeakHashMap util/IdentityHashMap util/BitSet util/StringJoiner"
                   + " util/concurrent/ConcurrentHashMap util/concurrent/ConcurrentSkipListMap"
                   + " util/concurrent/CopyOnWriteArrayList util/concurrent/atomic/AtomicLong"
                   + " util/concurrent/atomic/AtomicInteger util/concurrent/atomic/AtomicBoolean"
                   + " util/concurrent/atomic/AtomicReference util/concurrent/atomic/LongAdder"
                   + " util/concurrent/atomic/DoubleAdder");
+
+  /** Rarer ones. Each method that gives an answer reads the object as a whole. */
+  private static final List<String> VALUES =
+      Splitter.on(' ')
+          .splitToList(
+              "java/util/Date java/util/Calendar java/util/JumboEnumSet java/util/AbstractMap$SimpleEntry"
+                  + " java/util/concurrent/atomic/AtomicReferenceArray java/util/concurrent/atomic/AtomicLongArray"
+                  + " java/util/concurrent/atomic/AtomicIntegerArray java/util/concurrent/atomic/LongAccumulator"
+                  + " java/util/concurrent/atomic/DoubleAccumulator java/util/IntSummaryStatistics"
+                  + " java/util/LongSummaryStatistics java/util/DoubleSummaryStatistics");
+
+  /** Whatever reads a {@code CharSequence} asks for its length. */
+  private static final String TEXT = "java/lang/AbstractStringBuilder";
 
   /** Their contents are stamped where they are kept, which is mostly an array. */
   private static final List<String> BUFFERS =
@@ -70,15 +92,25 @@ final class JdkWeaver {
   private static final Set<String> ASKED_OF_ITEMS =
       Set.of("hashCode", "toString", "equals", "compareTo");
 
-  /** The inner classes that a container may have. The views may be kept while it changes. */
-  private static final List<String> PARTS =
-      Splitter.on(' ')
-          .splitToList(
-              "KeySet Values EntrySet LinkedKeySet LinkedValues LinkedEntrySet KeySetView ValuesView EntrySetView"
-                  + " Node Entry ValueIterator LinkedValueIterator ValueSpliterator");
+  /** Their entries have no way back to them. */
+  private static final Pattern HAS_ENTRIES =
+      Pattern.compile("java/util/((Linked|Weak)?HashMap|TreeMap|Hashtable).*");
 
-  private static final Pattern HAS_ENTRIES = Pattern.compile("java/util/(Linked)?(Hash|Tree)Map.*");
-  private static final Pattern IS_A_VIEW = Pattern.compile(".*\\$\\w*(Set|Values|View)");
+  /** The commonest views, which go to their map with no search. */
+  private static final Pattern IS_A_VIEW =
+      Pattern.compile(
+          ".*/(?!TreeMap.KeySet)((Linked|Concurrent)?Hash|Tree)Map"
+              + "\\$(Linked)?(KeySet|Values|EntrySet)(View)?");
+
+  /** The other views among the containers' inner classes. They may be kept while it changes. */
+  private static final Set<String> OTHER_VIEWS =
+      parts()
+          .filter(
+              part -> Collection.class.isAssignableFrom(part) || Map.class.isAssignableFrom(part))
+          .map(Type::getInternalName)
+          .filter(name -> !IS_A_VIEW.matcher(name).matches())
+          .collect(Collectors.toUnmodifiableSet());
+
   private static final Pattern HAS_KEYS = Pattern.compile(".*(?<!Identity)Hash(Map|table)");
   private static final Set<String> BY_KEY = Set.of("get", "getOrDefault", "containsKey");
 
@@ -117,30 +149,45 @@ final class JdkWeaver {
     return position < 0 ? 0 : 1 << position;
   }
 
-  /** The internal names of the containers' classes, with some that this JDK does not have. */
+  /** The internal names of the containers' classes. */
   static Stream<String> containers() {
-    return Stream.concat(CONTAINERS.stream().map("java/"::concat), BUFFERS.stream())
-        .flatMap(name -> Stream.concat(Stream.of(name), parts(name)));
+    return Stream.of(
+            CONTAINERS.stream().map("java/"::concat),
+            BUFFERS.stream(),
+            VALUES.stream(),
+            Stream.of(TEXT),
+            OTHER_VIEWS.stream(),
+            parts()
+                .map(Type::getInternalName)
+                .filter(
+                    part ->
+                        HAS_ENTRIES.matcher(part).matches() || IS_A_VIEW.matcher(part).matches()))
+        .flatMap(names -> names);
   }
 
-  private static Stream<String> parts(String container) {
-    return PARTS.stream()
-        .map(part -> container + "$" + part)
-        .filter(
-            part ->
-                HAS_ENTRIES.matcher(part).matches()
-                    || (container.endsWith("HashMap") && IS_A_VIEW.matcher(part).matches()));
+  private static Stream<Class<?>> parts() {
+    return CONTAINERS.stream()
+        .map(name -> Class.forName(Object.class.getModule(), "java." + name.replace('/', '.')))
+        .filter(container -> container.getNestHost() == container)
+        .flatMap(container -> Arrays.stream(container.getNestMembers()).skip(1));
   }
 
   static byte[] weave(byte[] file) {
     ClassNode type = Code.parse(file, 0);
     for (MethodNode method : type.methods) {
+      if (HAS_ENTRIES.matcher(type.name).matches()) {
+        weaveEntries(method);
+      }
       if (TOOLS.containsKey(type.name)) {
         TOOLS.get(type.name).accept(method);
       } else if ((method.access & (ACC_STATIC | ACC_ABSTRACT | ACC_NATIVE | ACC_BRIDGE)) == 0) {
         if (BUFFERS.contains(type.name)) {
           weaveBuffer(method);
-        } else {
+        } else if (OTHER_VIEWS.contains(type.name)) {
+          weaveView(method);
+        } else if (VALUES.contains(type.name) || type.name.equals(TEXT)) {
+          weaveValue(type.name, method);
+        } else if (kindOf(type.name) != 0 || IS_A_VIEW.matcher(type.name).matches()) {
           weaveContainer(type.name, method);
         }
       }
@@ -171,6 +218,19 @@ final class JdkWeaver {
     }
   }
 
+  private static void weaveConstruction(MethodNode method) {
+    for (AbstractInsnNode code : method.instructions.toArray()) {
+      if (code instanceof MethodInsnNode call && call.owner.endsWith("/ConstructorAccessor")) {
+        int reads = method.maxLocals;
+        method.instructions.insertBefore(
+            code, Code.of(Code.load(0), Code.hook("beforeMaking"), new VarInsnNode(LSTORE, reads)));
+        method.instructions.insert(
+            code,
+            Code.of(Code.op(DUP), Code.load(1), new VarInsnNode(LLOAD, reads), Code.hook("made")));
+      }
+    }
+  }
+
   private static void weaveLookup(MethodNode method) {
     if (method.name.matches("(find(Static)?|unreflect)[GS]etter")) {
       atReturns(method, () -> Code.of(Code.hook("accessor")));
@@ -190,6 +250,24 @@ final class JdkWeaver {
     }
   }
 
+  private static void weaveView(MethodNode method) {
+    if (WALKS.contains(method.name) || ArrayCasts.SHOW_THE_CONTENTS.contains(method.name)) {
+      method.instructions.insert(Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
+    } else if (READS.matcher(method.name).matches()) {
+      atReturns(method, () -> Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
+    }
+  }
+
+  private static void weaveValue(String type, MethodNode method) {
+    boolean answers =
+        (method.access & ACC_PUBLIC) != 0
+            && !method.desc.endsWith("V")
+            && !Effects.STORES.matcher(method.name).matches();
+    if (type.equals(TEXT) ? method.name.equals("length") : answers) {
+      atReturns(method, () -> Code.of(Code.load(0), Code.hook("readInJdk")));
+    }
+  }
+
   private static void weaveComparison(MethodNode method, String hook) {
     if (method.desc.startsWith("(L")) {
       atReturns(method, () -> Code.of(Code.load(1), Code.hook(hook)));
@@ -197,12 +275,9 @@ final class JdkWeaver {
   }
 
   private static void weaveContainer(String type, MethodNode method) {
-    if (HAS_ENTRIES.matcher(type).matches() && (method.access & ACC_PUBLIC) != 0) {
-      weaveEntries(method);
-    }
+
     // A map that is bounded asks for its own size in each put.
-    boolean bounds = type.endsWith("/HashMap") && method.name.equals("size");
-    if (bounds || (type.contains("Map$") && !IS_A_VIEW.matcher(type).matches())) {
+    if (type.endsWith("/HashMap") && method.name.equals("size")) {
       return;
     }
     weaveForShown(type, method);
@@ -265,7 +340,8 @@ final class JdkWeaver {
     for (AbstractInsnNode code : method.instructions.toArray()) {
       if (code instanceof FieldInsnNode field
           && field.getOpcode() == GETFIELD
-          && field.name.equals("value")) {
+          && field.name.equals("value")
+          && field.desc.startsWith("L")) {
         method.instructions.insertBefore(code, Code.op(DUP));
         method.instructions.insert(
             code,
@@ -290,10 +366,7 @@ final class JdkWeaver {
       code.add(new FieldInsnNode(GETFIELD, type, "a", "[Ljava/lang/Object;"));
     } else if (IS_A_VIEW.matcher(type).matches()) {
       String outer = "L" + type.substring(0, type.indexOf('$')) + ";";
-      code.add(
-          type.endsWith("TreeMap$KeySet")
-              ? new FieldInsnNode(GETFIELD, type, "m", "Ljava/util/NavigableMap;")
-              : new FieldInsnNode(GETFIELD, type, type.endsWith("View") ? "map" : "this$0", outer));
+      code.add(new FieldInsnNode(GETFIELD, type, type.endsWith("View") ? "map" : "this$0", outer));
     }
     code.add(Code.of(barrier));
     return code;

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import java.lang.invoke.LambdaMetafactory;
@@ -68,6 +69,17 @@ final class LambdaWeaver {
       wrappers.add(new TypeInsnNode(CHECKCAST, face.getInternalName()));
       body.after(step, wrappers);
     }
+  }
+
+  /** The instruction for {@code supplier::get}. */
+  static InvokeDynamicInsnNode referenceToGet(Type supplier, Site.Position position) {
+    Type get = Type.getMethodType(Type.getObjectType(Code.OBJECT));
+    String factory = Type.getMethodDescriptor(supplier, supplier);
+    var reference = new InvokeDynamicInsnNode("get", factory, null, get, null, get);
+    var target =
+        new MethodInsnNode(INVOKEINTERFACE, supplier.getInternalName(), "get", get.getDescriptor());
+    pointAtABridge(reference, new MethodReference(position, target, factory, get));
+    return reference;
   }
 
   private static boolean isCarried(InvokeDynamicInsnNode lambda, ClassLoader loader) {

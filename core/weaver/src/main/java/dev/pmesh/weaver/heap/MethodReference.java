@@ -1,13 +1,17 @@
 package dev.pmesh.weaver.heap;
 
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.H_INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.H_INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.H_NEWINVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 
@@ -47,7 +51,7 @@ final class MethodReference extends Site {
   MethodReference(Position position, MethodInsnNode target, String factory, Type erased) {
     super(position, "a method reference", position.className());
     List<Type> all = new ArrayList<>(List.of(Type.getArgumentTypes(target.desc)));
-    if (target.getOpcode() != INVOKESTATIC) {
+    if (target.getOpcode() != INVOKESTATIC && target.getOpcode() != INVOKESPECIAL) {
       all.add(0, Type.getObjectType(target.owner));
     }
     Collections.copy(all, List.of(Type.getArgumentTypes(factory)));
@@ -56,13 +60,14 @@ final class MethodReference extends Site {
     this.dropsResult = erased.getReturnType().getSize() == 0;
   }
 
-  /** Null for a constructor, and for a method of the caller's own. */
+  /** Null for a method of the caller's own. */
   static @Nullable MethodInsnNode callOf(Handle method) {
     int opcode =
         switch (method.getTag()) {
           case H_INVOKEVIRTUAL -> INVOKEVIRTUAL;
           case H_INVOKEINTERFACE -> INVOKEINTERFACE;
           case H_INVOKESTATIC -> INVOKESTATIC;
+          case H_NEWINVOKESPECIAL -> INVOKESPECIAL;
           default -> -1;
         };
     return opcode < 0
@@ -72,11 +77,16 @@ final class MethodReference extends Site {
   }
 
   MethodHandle bridge(MethodHandles.Lookup caller) throws ReflectiveOperationException {
-    Type actual = Type.getReturnType(target.desc);
+    boolean constructs = target.getOpcode() == INVOKESPECIAL;
+    Type actual = constructs ? Type.getObjectType(target.owner) : Type.getReturnType(target.desc);
     Type result = dropsResult ? Type.VOID_TYPE : actual;
     MethodNode bridge =
         new MethodNode(
             ACC_STATIC, "call", Type.getMethodDescriptor(result, parameters), null, null);
+    if (constructs) {
+      bridge.visitTypeInsn(NEW, target.owner);
+      bridge.visitInsn(DUP);
+    }
     bridge.instructions.add(Code.loadAll(parameters, 0));
     bridge.instructions.add(target.clone(Map.of()));
     if (dropsResult && actual.getSize() > 0) {

@@ -77,9 +77,7 @@ record Outline(
 
   private static @Nullable Outline of(ClassNode file) {
     // What protoc writes fills its caches on a read, so it is opaque like its library.
-    if (file.superName == null
-        || file.superName.startsWith("com/google/protobuf/")
-        || file.name.endsWith("Grpc")) {
+    if (file.superName == null || file.superName.startsWith("com/google/protobuf/")) {
       return null;
     }
     return new Outline(

@@ -47,14 +47,24 @@ final class ReflectedFields {
 
   private ReflectedFields() {}
 
+  static boolean isWoven(Class<?> type) {
+    return CONTENTS.get(type).isPresent();
+  }
+
   static void read(Field field, @Nullable Object holder) {
     Actor.pass(Stamps.ofField(holderOf(field, holder), field.getName().hashCode()));
   }
 
   /** A framework has no barriers for what it then does with an array or a collection. */
   static void handOut(Object value, Member source) {
-    if (value.getClass().isArray()) {
-      Actor.pass(Stamps.ofAll(value));
+    Backing backing = Backing.of(value.getClass());
+    // The JDK's commonest containers look for their own stamps, key by key.
+    if (value.getClass().isArray()
+        || (!backing.isInert()
+            && !isWoven(value.getClass())
+            && JdkWeaver.kindsOf(value.getClass()) == 0
+            && !backing.isCache)) {
+      Actor.pass(Stamps.inTheTable(value));
     }
     CONTENTS.get(source.getDeclaringClass()).ifPresent(site -> Shown.show(value, site));
   }

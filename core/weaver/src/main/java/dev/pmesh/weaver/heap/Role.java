@@ -26,6 +26,7 @@ enum Role {
   CACHE(
       "(javax.cache|org.ehcache|org.cache2k).Cache",
       "(jakarta|javax).servlet.ServletContext",
+      "java.lang.ClassValue",
       "com.google.common.base.Suppliers.\\w*MemoizingSupplier",
       "org.springframework.util.function.SingletonSupplier",
       "org.springframework.data.util.Lazy"),
@@ -36,6 +37,15 @@ enum Role {
       "org.springframework.http.HttpHeaders",
       "com.google.gson.JsonObject"),
 
+  /** It keeps what it is given, though its package is plumbing. */
+  HOLDER(
+      "java.(lang|net|time|util).[\\w./$]*Builder",
+      "java.net.DatagramPacket",
+      "java.sql.(Date|Time|Timestamp)",
+      "javax.sql.rowset.serial.\\w+",
+      "java.util.logging.LogRecord",
+      "java.lang.foreign.MemorySegment",
+      "org.slf4j.Marker"),
   /** It passes on what it is given and keeps none, though its methods sound as if they stored. */
   SERVICE(
       "org.springframework.(jdbc|data|kafka|jms|amqp|messaging|transaction).*Operations",
@@ -45,7 +55,6 @@ enum Role {
       "(com.fasterxml|tools).jackson.databind.Object(Mapper|Reader|Writer)",
       // These have advice of their own, or hold no data.
       "java.util.concurrent.(Executor|Future|CompletionStage|BlockingQueue|ConcurrentLinked(Queue|Deque).*)",
-      "(com.fasterxml|tools).jackson.core.JsonGenerator",
       "java.util.Random",
       "java.lang.(ClassLoader|Enum)"),
 
@@ -53,6 +62,7 @@ enum Role {
   REQUEST(
       "(jakarta|javax).servlet.(http.Http)?ServletRequest",
       "java.sql.ResultSet",
+      "java.lang.ScopedValue",
       "io.grpc.Context.Key");
 
   private final Pattern names;
@@ -63,8 +73,11 @@ enum Role {
 
   /** Whether a role lists this very type. */
   static boolean names(String className) {
-    return Arrays.stream(values())
-        .anyMatch(role -> role != SERVICE && role.names.matcher(className).matches());
+    return Arrays.stream(values()).anyMatch(role -> role != SERVICE && role.lists(className));
+  }
+
+  boolean lists(String className) {
+    return names.matcher(className).matches();
   }
 
   boolean covers(@Nullable Class<?> type) {

@@ -4,10 +4,13 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link Hooks} leaves to {@link Dispatch}. It is copied with the first. */
 abstract class SlowPaths extends PlainObjects {
+  protected static final long NOT_WOVEN = Long.MIN_VALUE;
+
   protected abstract void onReadField(Object holder, int name);
 
   protected abstract void onWriteField(Object holder, @Nullable Object value, int site);
@@ -84,4 +87,16 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract MethodHandle onReference(MethodHandles.Lookup caller, int site)
       throws ReflectiveOperationException;
+
+  protected abstract void onGiveResult(Object variables);
+
+  protected abstract long onBeforeMaking(Class<?> type);
+
+  protected abstract void onMade(Object object, @Nullable Object @Nullable [] given, long before);
+
+  protected abstract void onWriteNewField(Object holder, @Nullable Object value, int site);
+
+  protected abstract void onReadEldest(Object map, Map.Entry<?, ?> eldest);
+
+  protected abstract boolean isAMemoizer(Object supplier);
 }

@@ -3,10 +3,12 @@ package dev.pmesh.weaver.heap;
 import static java.util.Objects.requireNonNullElse;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.POP2;
 
@@ -102,6 +104,8 @@ final class VariableWeaver {
       }
       if (code instanceof MethodInsnNode) {
         body.after(step, Code.of(Code.load(variables), Code.hook("endCall")));
+      } else if (Code.isIn(code, IRETURN, ARETURN)) {
+        body.before(step, Code.of(Code.load(variables), Code.hook("giveResult")));
       } else if (code instanceof IincInsnNode count) {
         body.before(step, onVariable(variables, count.var, "stepVariable"));
       } else if (code instanceof VarInsnNode load && Code.isIn(code, ILOAD, ALOAD)) {

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class Variables implements Runnable {
   private static final ThreadLocal<@Nullable Variables> INNERMOST = new ThreadLocal<>();
 
+  /** As {@link #returned}, for results that no such method took. They end with their task. */
+  private static final ThreadLocal<@Nullable Label> UNCLAIMED = new ThreadLocal<>();
+
+  private static volatile boolean anyReturned;
+
   /** The nearest such method down the stack. */
   private final @Nullable Variables caller = INNERMOST.get();
 
@@ -122,6 +127,40 @@ final class Variables implements Runnable {
     if (statement != null) {
       giveBack.run();
       statement = null;
+    }
+  }
+
+  /**
+   * The label of what scopes have returned to methods on this thread whose variables are not
+   * tracked, and which may still have it.
+   */
+  static Label untracked() {
+    if (!anyReturned) {
+      return Label.PUBLIC;
+    }
+    Label all = unclaimed();
+    for (Variables each = INNERMOST.get(); each != null; each = each.caller) {
+      all = all.join(each.returned);
+    }
+    return all;
+  }
+
+  private static Label unclaimed() {
+    Label label = UNCLAIMED.get();
+    if (label != null && !Custody.ofPast().covers(label)) {
+      UNCLAIMED.remove();
+      return Label.PUBLIC;
+    }
+    return label == null ? Label.PUBLIC : label;
+  }
+
+  /** The method is about to return a value. */
+  void giveResult() {
+    if (statement != null && !anyReturned) {
+      anyReturned = true;
+    }
+    if (statement != null && caller == null) {
+      UNCLAIMED.set(unclaimed().join(statement.label));
     }
   }
 

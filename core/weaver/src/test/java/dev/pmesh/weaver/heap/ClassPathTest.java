@@ -3,10 +3,6 @@ package dev.pmesh.weaver.heap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.ClassPath;
-import dev.pmesh.enforcer.Scope;
-import dev.pmesh.weaver.MeshFixture;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,30 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 
 /** Woven code passes the JVM's verifier, whichever compiler made it. */
-class ClassPathTest extends MeshFixture {
-  private static final boolean LARGE = Boolean.getBoolean("large");
-  private static List<String> instance;
-
-  private static List<String> instance() {
-    if (instance == null) {
-      instance = new ArrayList<>(LARGE ? 1000 : 10);
-    }
-    return instance;
-  }
-
-  private String greet(String name) {
-    StringBuilder text = new StringBuilder(name.isEmpty() ? "anonymous" : name);
-    try (Scope request = enforcer.enter("home")) {
-      return text.append('!').toString();
-    }
-  }
-
-  @Test
-  void aBranchAmongTheArgumentsOfANewObject() {
-    assertThat(instance()).isEmpty();
-    assertThat(greet("")).isEqualTo("anonymous!");
-  }
-
+class ClassPathTest {
   /** Gives all barriers to each class, also to one that the agent would leave alone. */
   private static final class WeavingLoader extends ClassLoader {
     static {

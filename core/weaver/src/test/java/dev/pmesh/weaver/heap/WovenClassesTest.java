@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.ClassPath;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.weaver.MeshFixture;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,5 +74,30 @@ class WovenClassesTest extends MeshFixture {
       }
     }
     assertThat(woven).isGreaterThan(500);
+  }
+
+  private static final class Singleton {
+    private static final boolean LARGE = Boolean.getBoolean("large");
+    private static List<String> instance;
+
+    static List<String> instance() {
+      if (instance == null) {
+        instance = new ArrayList<>(LARGE ? 1000 : 10);
+      }
+      return instance;
+    }
+  }
+
+  private String greet(String name) {
+    StringBuilder text = new StringBuilder(name.isEmpty() ? "anonymous" : name);
+    try (Scope request = enforcer.enter("home")) {
+      return text.append('!').toString();
+    }
+  }
+
+  @Test
+  void aBranchAmongTheArgumentsOfANewObject() {
+    assertThat(Singleton.instance()).isEmpty();
+    assertThat(greet("")).isEqualTo("anonymous!");
   }
 }
