@@ -89,7 +89,7 @@ public final class BrokerMain {
     Membership membership = new Membership(cluster.brokers().size(), logs);
     Loading.install();
     GroupCommit commit = GroupCommit.start(logs);
-    RetentionClock.start(logs, Time.SYSTEM);
+    RetentionClock retention = RetentionClock.start(logs, Time.SYSTEM);
     MarkerHook.install();
     Withdrawal.install();
     OwnSession.install();
@@ -162,6 +162,8 @@ public final class BrokerMain {
     serving.set(true);
     node.broker().startup();
     status.reached(Stage.SERVING);
+    Routine.repeat(
+        "retention-clock", 1000, () -> retention.learn(status::retentionTimes, Time.SYSTEM));
     CompletableFuture.delayedExecutor(RUSH_SECONDS, TimeUnit.SECONDS, StatusPort.CALLS)
         .execute(
             () -> {

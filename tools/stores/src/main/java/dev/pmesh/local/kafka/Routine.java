@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -7,7 +8,7 @@ import org.slf4j.LoggerFactory;
 interface Routine {
   Logger LOG = LoggerFactory.getLogger(Routine.class);
 
-  void step() throws InterruptedException;
+  void step() throws IOException, InterruptedException;
 
   static void repeat(String name, long pauseMillis, Routine routine) {
     Thread thread = new Thread(() -> routine.run(name, pauseMillis), name);
@@ -21,7 +22,7 @@ interface Routine {
         try {
           step();
           Thread.sleep(pauseMillis);
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
           LOG.warn("{} failed, and tries again in a second", name, e);
           Thread.sleep(1000);
         }

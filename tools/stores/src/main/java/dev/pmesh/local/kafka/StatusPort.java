@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.local.health.Health;
 import dev.pmesh.local.health.LinkProbe;
 import dev.pmesh.local.health.Starvation;
+import dev.pmesh.local.kafka.RetentionClock.Reading;
 import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -46,6 +47,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +67,7 @@ final class StatusPort {
 
   private static final String COPIED_DISK = "__copied_disk-0";
   private static final String NODES = "__nodes-0";
+  private static final String TIME = "__retention_clock-0";
 
   /** With the asker, its life, and the life that left its disk. */
   private static final Pattern LIFE = Pattern.compile("__life_(\\d{1,9})_(\\d+)_(\\d+)-0");
@@ -160,6 +163,7 @@ final class StatusPort {
           case NEW_DISK -> NewDisks.isMarked(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
           case COPIED_DISK -> NewDisks.isCopy(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
           case NODES -> new LogEnd(0, cluster.brokers().size());
+          case TIME -> asEnd(RetentionClock.readingIn(logs, Time.SYSTEM));
           case METADATA -> new MetadataLog(folder(partition)).end();
           default -> meets(partition) ? LogEnd.MISSING : LogEnd.of(folder(partition));
         };
@@ -364,6 +368,18 @@ final class StatusPort {
     return askEach(
         cluster.others(self),
         id -> statusOf(id, NODES).map(status -> (int) status.end().offset()).filter(n -> n > 0));
+  }
+
+  /** Each peer's time for retention. Nothing if it does not answer, or is of an earlier release. */
+  List<Optional<Reading>> retentionTimes() {
+    return cluster.others(self).stream()
+        .map(id -> statusOf(id, TIME).map(Status::end).filter(end -> end.epoch() >= 0))
+        .map(answer -> answer.map(end -> new Reading(end.offset(), end.epoch() > 0)))
+        .toList();
+  }
+
+  private static LogEnd asEnd(Reading time) {
+    return new LogEnd(time.kept() ? 1 : 0, time.millis());
   }
 
   /** Empty if the peer does not answer. See {@link NewDisks}. */

@@ -3,13 +3,18 @@ package dev.pmesh.local.kafka.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.local.kafka.RetentionClock;
+import dev.pmesh.local.kafka.RetentionClock.Reading;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.utils.Time;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka's own retention of seven days, under a wall clock that jumps. */
 class RetentionClockTest implements Time {
@@ -20,7 +25,7 @@ class RetentionClockTest implements Time {
   void aWallClockThatIsFarAheadDeletesNothingAtAStartOrLater(@TempDir Path dir) throws IOException {
     Path logs = Files.createDirectory(dir.resolve("logs"));
     try (GroupCommit commit = GroupCommit.start(logs)) {
-      RetentionClock.start(logs, this);
+      RetentionClock.start(logs, this).learn(List::of, this);
       Replica replica = Replica.open(logs.resolve("topic-0"), this);
       replica.append("value");
       assertThat(replica.acknowledge()).isOne();
@@ -35,6 +40,28 @@ class RetentionClockTest implements Time {
       sleep(Duration.ofDays(5).toMillis());
       assertThat(replica.outlastsRetention()).isTrue();
       sleep(Duration.ofDays(2).toMillis());
+      assertThat(replica.outlastsRetention()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewDiskGoesByItsPeersAndNotByItsOwnClock(boolean kept, @TempDir Path dir)
+      throws IOException {
+    Path logs = Files.createDirectory(dir.resolve("logs"));
+    try (GroupCommit commit = GroupCommit.start(logs)) {
+      Replica replica = Replica.open(logs.resolve("topic-0"), this);
+      replica.append("value");
+      assertThat(replica.acknowledge()).isOne();
+
+      wallMillis = Duration.ofDays(8).toMillis();
+      RetentionClock clock = RetentionClock.start(logs, this);
+      clock.learn(() -> List.of(Optional.empty(), Optional.empty()), this);
+      assertThat(replica.outlastsRetention()).as("while no peer answers").isTrue();
+      clock.learn(() -> List.of(Optional.empty(), Optional.of(new Reading(0, kept))), this);
+      sleep(Duration.ofDays(3).toMillis());
+      assertThat(replica.outlastsRetention()).isTrue();
+      sleep(Duration.ofDays(5).toMillis());
       assertThat(replica.outlastsRetention()).isFalse();
     }
   }
