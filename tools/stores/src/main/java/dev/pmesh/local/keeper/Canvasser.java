@@ -106,7 +106,7 @@ final class Canvasser {
           "No primary can be chosen by {}: start all three copies, or see docs/failover.md",
           few.willing());
     } else {
-      log.warn("All copies have crashed, and wait for the roots to say that no disk went back");
+      log.warn("Copies have restarted, and wait for the roots to say that no disk went back");
     }
   }
 

@@ -45,12 +45,17 @@ final class Election {
     return Math.max(newest / Shard.COPIES + 1, nowMillis) * Shard.COPIES + proposer;
   }
 
-  /** Whether the roots' answers could still spare the commits under a mandate from doubt. */
+  /** Whether the roots' answers could still put a mandate's commits in doubt, or out of it. */
   static boolean awaitsWitness(List<Reply> votes, Mandate mandate, long term) {
     Lineage next = mandate.lineage();
-    return next.witnessed() == term
-        && next.origin() != term
-        && disks(votes, Verdict.CURRENT) + disks(votes, Verdict.PENDING) >= 2;
+    long against = next.witnessed() == term ? disks(votes, Verdict.CURRENT) : lostDisks(votes);
+    return next.origin() != term && against + disks(votes, Verdict.PENDING) >= 2;
+  }
+
+  /** How many are known to lack what they may have confirmed: the empty, the copied and the old. */
+  private static long lostDisks(List<Reply> votes) {
+    return votes.stream().filter(vote -> !vote.standing().whole() && !isInPlace(vote)).count()
+        + disks(votes, Verdict.WENT_BACK);
   }
 
   private static long disks(List<Reply> votes, Verdict verdict) {
@@ -79,7 +84,7 @@ final class Election {
       return new Lineage(term, term, term, seats);
     }
     // The third may lack what those two confirmed, however it has fared itself.
-    if (disks(votes, Verdict.WENT_BACK) >= 2) {
+    if (lostDisks(votes) >= 2) {
       return new Lineage(last.origin(), term, term, seats);
     }
     if (votes.stream().anyMatch(vote -> vote.standing().whole())) {

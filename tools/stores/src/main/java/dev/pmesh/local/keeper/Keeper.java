@@ -13,7 +13,6 @@ import dev.pmesh.local.witness.Farewell;
 import dev.pmesh.local.witness.Lives;
 import dev.pmesh.local.witness.Obedience;
 import dev.pmesh.local.witness.RootsOption;
-import dev.pmesh.local.witness.Verdict;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -297,7 +296,7 @@ public final class Keeper {
       return reply(false);
     }
     try {
-      if (leadership != null || !allegiance.standing().ready() || awaitsFirstAnswer()) {
+      if (leadership != null || !allegiance.standing().ready()) {
         return reply(false);
       }
       Holding holding = replica.vote();
@@ -316,13 +315,6 @@ public final class Keeper {
     } finally {
       lock.unlock();
     }
-  }
-
-  /** A disk that may be old votes only once the roots have judged it, or have failed to. */
-  private boolean awaitsFirstAnswer() throws IOException {
-    return !allegiance.standing().whole()
-        && witness.verdict() == Verdict.PENDING
-        && !witness.isUnanswered();
   }
 
   private boolean takeLead(long term, Mandate mandate) {

@@ -71,14 +71,45 @@ class RulesTest {
   }
 
   @Test
-  void twoDisksThatWentBackOutweighAThirdThatRanThroughout() {
-    Holding old = held(5, 100).judged(Verdict.WENT_BACK);
-    List<Reply> votes =
-        List.of(
-            vote(0, true, NOBODY),
-            new Reply(true, standing(1, false, NOBODY), old, 0, "here"),
-            new Reply(true, standing(2, false, NOBODY), old, 0, "here"));
-    assertThat(Election.decide(votes, 9).lineage().witnessed()).isEqualTo(9);
+  void twoDisksThatAreLostInAnyWayOutweighAThirdThatRanThroughout() {
+    Holding copied = new Holding(5, 90, OLD, true, false, Verdict.CURRENT);
+    List<Holding> lost = List.of(held(5, 90).judged(Verdict.WENT_BACK), copied, NOTHING);
+    for (Holding one : lost) {
+      for (Holding other : lost) {
+        assertThat(besideAWholeCopy(one, other)).as("%s, %s", one, other).isEqualTo("doubts");
+      }
+      assertThat(besideAWholeCopy(one, held(5, 90).judged(Verdict.CURRENT))).isEqualTo("serves");
+    }
+  }
+
+  @Test
+  void electionWaitsForTheRootsOnlyWhileTheirAnswersCouldMakeTwo() {
+    Holding pending = held(5, 90).judged(Verdict.PENDING);
+    for (Holding other : List.of(pending, NOTHING, held(5, 90).judged(Verdict.WENT_BACK))) {
+      assertThat(besideAWholeCopy(pending, other)).as("%s", other).isEqualTo("waits");
+    }
+    assertThat(besideAWholeCopy(pending, held(5, 90).judged(Verdict.CURRENT))).isEqualTo("serves");
+    assertThat(outcome(vote(0, true, NOBODY), vote(1, true, NOBODY), returned(2, pending)))
+        .isEqualTo("serves");
+    Holding backup = new Holding(5, 90, OLD, true, false, Verdict.PENDING);
+    assertThat(outcome(returned(0, backup), returned(1, NOTHING), returned(2, NOTHING)))
+        .isEqualTo("doubts");
+  }
+
+  private static String besideAWholeCopy(Holding one, Holding other) {
+    return outcome(vote(0, true, NOBODY), returned(1, one), returned(2, other));
+  }
+
+  private static Reply returned(int copy, Holding holding) {
+    return new Reply(true, standing(copy, false, NOBODY), holding, 0, "here");
+  }
+
+  private static String outcome(Reply... votes) {
+    Request.Mandate mandate = Election.decide(List.of(votes), 9);
+    if (Election.awaitsWitness(List.of(votes), mandate, 9)) {
+      return "waits";
+    }
+    return mandate.lineage().witnessed() == 9 ? "doubts" : "serves";
   }
 
   @Test
