@@ -1,6 +1,7 @@
 package dev.pmesh.tidewell.fault;
 
 import dev.pmesh.cluster.Cluster;
+import dev.pmesh.cluster.Place;
 import dev.pmesh.local.keeper.Shard;
 import dev.pmesh.tidewell.plan.Layout;
 import dev.pmesh.tidewell.plan.RunClock;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
@@ -108,6 +110,9 @@ public final class Faults {
     final Collection<String> hit = new ConcurrentSkipListSet<>();
     final Collection<String> notInjected = new ConcurrentSkipListSet<>();
 
+    /** Asked once for each shard, or a late asker would find the first victim's successor. */
+    final Map<Integer, Place> primaries = new ConcurrentHashMap<>();
+
     final DoubleAccumulator undoneAt = new DoubleAccumulator(Math::max, 0);
 
     Course(int index) {
@@ -168,7 +173,9 @@ public final class Faults {
       }
       if (fault.role() == Fault.Role.STORE && fault.op() != Fault.Op.RESTORE) {
         until(timeOf(victim) - ASK_AHEAD_SECONDS);
-        return replicas.isPrimary(victim);
+        Place place = Objects.requireNonNull(victim.place());
+        return place.equals(
+            primaries.computeIfAbsent(place.group(), shard -> replicas.primary(victim)));
       }
       if (fault.role() != Fault.Role.POLICY_LEADER) {
         return true;

@@ -26,10 +26,6 @@ record Replicas(Cluster cluster) {
     return shardOf(replica).get(0).equals(replica.place());
   }
 
-  boolean isPrimary(Spot replica) {
-    return primary(replica).equals(replica.place());
-  }
-
   void backUp(Node node, Path to) throws IOException {
     Files.createDirectories(to.getParent());
     server(node).backup(to);
@@ -57,7 +53,7 @@ record Replicas(Cluster cluster) {
   }
 
   /** The first copy stands in while there is none. */
-  private Place primary(Spot replica) {
+  Place primary(Spot replica) {
     List<Place> shard = shardOf(replica);
     String name =
         cluster
