@@ -6,8 +6,8 @@
 
 **Cause.** Such a copy keeps every id that the stamp had.
 
-**Fix.** The stamp has the database's own id too.
+**Fix.** The stamp has the database's own id too. The first try put that in the stamp's first part, whose changes guards take for migrations. A test that only compared stamps passed, and the tester's script did not.
 
 **Cost.** One look at the catalog when a statement is planned.
 
-**Test.** `TableIdentityTest.aCopyFromATemplateHasAStampOfItsOwn`.
+**Test.** `TemplateRestoreTest`.

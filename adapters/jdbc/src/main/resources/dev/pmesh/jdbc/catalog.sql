@@ -7,8 +7,8 @@ CREATE OR REPLACE FUNCTION pmesh.expect(stamp text, epoch text) RETURNS text
 LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   -- A database that is made from a template has all the other ids of that.
-  present text := epoch || (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database())
-    || '/' || 'pmesh.installation'::regclass::oid || '/' || CASE
+  present text := epoch || '/' || 'pmesh.installation'::regclass::oid || '/'
+    || (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()) || '/' || CASE
     WHEN pg_is_in_recovery() THEN 'standby'
     ELSE extract(epoch FROM pg_postmaster_start_time())::text END;
 BEGIN

@@ -163,6 +163,27 @@ class RowSecurityTest extends OnOwnDatabase {
   }
 
   @Test
+  void whatFormat5NotedOfATablesRowSecurityIsKept() throws Exception {
+    unguarded("ALTER TABLE t_parts ENABLE ROW LEVEL SECURITY");
+    enrol();
+    unguarded(
+        """
+        DROP POLICY pmesh_owner ON t_tenants; DROP POLICY pmesh_was_on ON t_tenants;
+        DROP POLICY pmesh_was_on ON t_parts; DROP POLICY pmesh_was_on ON t_part1;
+        UPDATE pmesh.tables SET undo = ARRAY['ALTER TABLE %s NO FORCE ROW LEVEL SECURITY'] || ARRAY(
+          SELECT 'ALTER TABLE %s DISABLE ROW LEVEL SECURITY' WHERE key NOT IN ('t_tenants', 't_narrow', 't_parts'));
+        UPDATE pmesh.installation SET version = 5""");
+
+    theManualsBackupsKeepEveryRowAndLabel("Dump the database", "Restore it");
+    site.mesh.apply(opening("*", POLICY));
+    unenrol();
+
+    assertThat(unguarded("SELECT relname, relforcerowsecurity FROM pg_class WHERE relrowsecurity"))
+        .containsOnly(
+            "t_tenants|f", "t_narrow|f", "t_parts|f", "t_part1|f", "t_part2|f", "t_part3|f");
+  }
+
+  @Test
   void aDetachedPartitionKeepsItsRowsThroughUnenrolment() throws SQLException {
     enrol();
     unguarded("ALTER TABLE t_parts DETACH PARTITION t_part1");

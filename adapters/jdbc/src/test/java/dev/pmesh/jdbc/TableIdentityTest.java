@@ -60,12 +60,4 @@ class TableIdentityTest extends OnOwnDatabase {
     assertBlocked(() -> site.ask("ads", "SELECT body FROM notes WHERE id = 1"));
     assertThat(site.ask("ads", "SELECT n FROM notes WHERE id = 1").rows()).containsExactly("0");
   }
-
-  @Test
-  void aCopyFromATemplateHasAStampOfItsOwn() throws Exception {
-    succeed("createdb -T \"$PGDATABASE\" copy");
-
-    assertThat(succeed("psql -XAtc 'SELECT pmesh.at(NULL)' copy"))
-        .isNotEqualTo(succeed("psql -XAtc 'SELECT pmesh.at(NULL)'"));
-  }
 }

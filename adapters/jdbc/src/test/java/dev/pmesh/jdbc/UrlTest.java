@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.protocol.tls.Role;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +40,16 @@ class UrlTest {
     assertThat(source.getDatabaseName()).isEqualTo("shop");
     assertThat(source.getUser()).isEqualTo("ann");
     assertThat(source.getPassword()).isEqualTo(password);
+  }
+
+  @Test
+  void oneInPlaceOfAnAddressNeverReachesTheDriver() throws IOException {
+    try (Server server = new Server()) {
+      var credentials = server.credentials(Role.OPERATOR, "ops");
+      assertThatThrownBy(() -> Postgres.standby("postgres://ann:secret@db/shop", credentials))
+          .hasMessageContaining("HOST:PORT")
+          .hasMessageNotContaining("secret");
+    }
   }
 
   @ParameterizedTest

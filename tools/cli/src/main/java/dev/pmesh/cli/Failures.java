@@ -5,15 +5,11 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import picocli.CommandLine.IParameterExceptionHandler;
 import picocli.CommandLine.ParameterException;
 
 /** Words for a failure that ends a command. */
 final class Failures {
-  /** A password may hold any character, so this takes too much rather than too little. */
-  private static final Pattern PASSWORD = Pattern.compile("(://[^:/]*:).*(?=@)|(?i)(password=).*");
-
   private Failures() {}
 
   /** The parser's errors quote arguments, which may be a database's URL in the wrong place. */
@@ -28,8 +24,9 @@ final class Failures {
     };
   }
 
+  /** A password may hold any character, so this hides too much rather than too little. */
   private static String masked(String text) {
-    return PASSWORD.matcher(text).replaceAll("$1$2***");
+    return text.replaceAll("(?i)(password=).*", "$1***").replaceAll("(://[^:/]*:).*@", "$1***@");
   }
 
   static String describe(Throwable failure) {
