@@ -90,6 +90,13 @@ BEGIN
     CASE WHEN NOT has_row THEN pmesh.of_free_keys(table_id, in_slot, whole_key) END);
 END $$;
 
+-- The same on a new snapshot, for a write that may have waited for its row.
+CREATE OR REPLACE FUNCTION pmesh.beyond_now(table_id int, in_slot bigint, whole_key bigint, has_row boolean)
+RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN pmesh.beyond(table_id, in_slot, whole_key, has_row);
+END $$;
+
 -- The labels of the tombstones that stand for all free keys of a slot, and of the table.
 CREATE OR REPLACE FUNCTION pmesh.of_free_keys(table_id int, in_slot bigint, whole_key bigint)
 RETURNS text LANGUAGE plpgsql STABLE AS $$

@@ -265,7 +265,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     Set<Table> unnamed = new HashSet<>();
     for (Table table : policy.consent().isUsed() ? relations : List.<Table>of()) {
       Whose column = Whose.of(policy, table);
-      String by = policy.consent().subject(table.qualifiedName()).orElse("");
+      String by = table.subject(policy).orElse("");
       if (column != null) {
         whose.put(table, column);
       } else if (by.equals(Consent.AGGREGATES)) {
@@ -281,8 +281,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
       ofViews = Whose.nobodys(policy, ofViews);
     }
     if (views.stream().anyMatch(view -> whose.containsKey(view) || unnamed.contains(view))
-        && inputs.stream()
-            .anyMatch(input -> policy.consent().subject(input.table().qualifiedName()).isEmpty())) {
+        && inputs.stream().anyMatch(input -> input.table().subject(policy).isEmpty())) {
       ofViews = ofViews.about(Subjects.UNKNOWN);
     }
     return new Sources(
