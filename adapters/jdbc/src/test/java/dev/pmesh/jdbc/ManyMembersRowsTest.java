@@ -6,8 +6,10 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Members;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +130,70 @@ class ManyMembersRowsTest extends OnDatabase {
                 event.kind() == AuditEvent.Kind.OBSERVED && event.rule().equals("consent/ads"));
     assertThat(site.ask("ads", count).rows()).containsExactly("3100");
     assertThat(site.ask("ads", "SELECT name FROM members").rows()).hasSize(3100);
+  }
+
+  @Test
+  void javaAndSqlGiveAPaddedIdOneKeyAtEveryWidth() throws SQLException {
+    for (String number : List.of("42", "123456789012345", "1234567890123456789")) {
+      List<String> ids =
+          IntStream.range(0, 40)
+              .mapToObj(zeros -> "0".repeat(zeros) + number)
+              .flatMap(id -> Stream.of(id, "+" + id, id + ".0"))
+              .toList();
+      assertThat(
+              site.admin(
+                  "SELECT pmesh.exact_member(unnest('{" + String.join(",", ids) + "}'::text[]))"))
+          .isEqualTo(
+              ids.stream().map(id -> Members.isId(id) ? "" + Members.key(id) : "null").toList());
+    }
+  }
+
+  @Test
+  void anOpenResultTellsAPaddedIdFromItsNumberOnceGrantsCount() throws SQLException {
+    site.create(
+        "CREATE TABLE t_texts (id text PRIMARY KEY); INSERT INTO t_texts VALUES ('007'), ('7'), ('08')");
+    String policy = POLICY.replace("members: id", "t_texts: id") + "  t_texts: []\n";
+    site.mesh.apply(policy);
+    site.mesh
+        .chooseAsync(
+            IntStream.range(8, 3000).mapToObj(id -> Choice.withdraw("" + id, "ads")).toList())
+        .join();
+    site.mesh.grant(7, "ads");
+    assertThat(site.ask("ads", "SELECT id FROM t_texts ORDER BY id LIMIT 2").rows())
+        .containsExactly("007", "7");
+    Connection connection = site.connection("ads");
+    try (Scope zone = site.enter("ads");
+        Statement export = connection.createStatement()) {
+      ResultSet rows = export.executeQuery("SELECT id FROM t_texts");
+      site.mesh.apply(policy.replace("opt_out}", "opt_in}"));
+      assertThat(Site.rows(rows)).containsExactly("7");
+    }
+  }
+
+  @Test
+  void anErasedMembersRowCannotBeInsertedUntilSheGrants() throws SQLException {
+    String upsert =
+        "INSERT INTO members (id, name) VALUES (?, 'Di') ON CONFLICT (id) DO UPDATE SET name = 'Di'";
+    site.mesh.erase(4000);
+    try (Connection operator = site.operator()) {
+      new Erasure(operator, site.mesh.enforcer("app").gate().policy()).repeat("ops", record -> {});
+    }
+    Connection connection = site.connection("app");
+    try (Scope zone = site.enter("app");
+        PreparedStatement batch =
+            connection.prepareStatement("INSERT INTO members (id, name) VALUES (?, 'Di')")) {
+      assertThat(Site.run(connection, upsert, 4001)).containsExactly("1");
+      assertBlocked(() -> Site.run(connection, upsert, 4000));
+      for (int id : List.of(4002, 4000)) {
+        batch.setLong(1, id);
+        batch.addBatch();
+      }
+      assertBlocked(batch::executeBatch);
+      assertThat(Site.run(connection, "SELECT id FROM members WHERE id >= 4000"))
+          .containsExactly("4001");
+      site.mesh.grant(4000, "ads");
+      assertThat(Site.run(connection, upsert, 4000)).containsExactly("1");
+    }
   }
 
   @Test

@@ -22,7 +22,7 @@ final class ProcessLabel {
   private volatile Label floor = Label.PUBLIC;
   private Label everHeld = Label.PUBLIC;
 
-  private ProcessLabel(String service) {
+  ProcessLabel(String service) {
     this.service = service;
   }
 

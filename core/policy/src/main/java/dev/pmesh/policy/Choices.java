@@ -31,6 +31,10 @@ public final class Choices {
   public static final Choices NONE = new Choices(Map.of());
 
   private static final int FORMAT = 1;
+
+  /** Once a padded id has refused, which a reader of the first format would overlook. */
+  private static final int FORMAT_WITH_PADDING = 2;
+
   private static final String GRANTED = "+";
   private static final String WITHDRAWN = "-";
 
@@ -174,6 +178,21 @@ public final class Choices {
         || (!form.isEmpty() && Members.isId(id) && set(ERASED).contains(Members.key(id)));
   }
 
+  /** The same, but not for a number under which only some padded id's erasure is filed. */
+  public boolean isErasedAsWritten(long member) {
+    return set(ERASED).contains(member);
+  }
+
+  /** A member's key, and those of her number's other spellings whose refusals bind her too. */
+  public long[] spellings(long member) {
+    long number = Members.unpadded(member);
+    LongStream padded =
+        IntStream.range(0, set(PADDED).contains(number) ? Members.PADDINGS : 0)
+            .mapToLong(padding -> Members.padded(number, padding))
+            .filter(key -> sets.values().stream().anyMatch(set -> set.contains(key)));
+    return LongStream.concat(LongStream.of(member, number), padded).distinct().toArray();
+  }
+
   /** The keys of all who are erased, in no order. */
   public LongStream erased() {
     return sets.keySet().stream()
@@ -218,7 +237,11 @@ public final class Choices {
       }
       long number = Members.unpadded(member);
       if (grant) {
-        erasures.forEach(name -> in.apply(name).put(name.equals(ERASED) ? member : number, false));
+        for (String name : erasures) {
+          if (name.equals(ERASED) || inForm(number, name.substring(ERASED.length())) == member) {
+            in.apply(name).put(name.equals(ERASED) ? member : number, false);
+          }
+        }
       } else if (number != member) {
         in.apply(PADDED).put(number, true);
       }
@@ -257,7 +280,7 @@ public final class Choices {
     names.addAll(older.sets.keySet());
     var bytes = new ByteArrayOutputStream();
     try (var out = new DataOutputStream(bytes)) {
-      out.writeByte(FORMAT);
+      out.writeByte(sets.containsKey(PADDED) ? FORMAT_WITH_PADDING : FORMAT);
       out.writeInt(names.size());
       for (String name : names) {
         byte[] text = name.getBytes(UTF_8);
@@ -280,7 +303,8 @@ public final class Choices {
     if (!delta.hasRemaining()) {
       return this;
     }
-    if (delta.get() != FORMAT) {
+    int format = delta.get();
+    if (format != FORMAT && format != FORMAT_WITH_PADDING) {
       throw new PolicyException(0, "the members' choices have an unknown format");
     }
     Map<String, MemberSet> next = new TreeMap<>(sets);

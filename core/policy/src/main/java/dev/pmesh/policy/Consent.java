@@ -243,7 +243,11 @@ public final class Consent {
     Standing now = standing;
     return now.choices.of(member, purpose).isPresent()
         || IntStream.range(0, asked.size())
-            .anyMatch(i -> asked.get(i).purpose.equals(purpose) && now.rolls[i].refuses(member));
+            .anyMatch(
+                i ->
+                    asked.get(i).purpose.equals(purpose)
+                        && Arrays.stream(now.choices.spellings(member))
+                            .anyMatch(now.rolls[i]::refuses));
   }
 
   /** See {@link Choices#isErased(String)}. */

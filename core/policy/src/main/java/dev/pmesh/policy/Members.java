@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,7 +49,7 @@ public final class Members {
       return Long.parseLong(id);
     }
     Matcher parts = PADDED.matcher(id);
-    if (!isUuid(id) && parts.matches()) {
+    if (parts.matches() && INTEGER.matcher(id).matches()) {
       int decimals = parts.end(4) - parts.start(4);
       int padding = parts.group(2).length() * 6 + decimals * 2 + parts.group(1).length();
       return padded(Long.parseLong(parts.group(3)), padding);
@@ -64,6 +65,16 @@ public final class Members {
   /** The key of the same id without its padding. */
   public static long unpadded(long key) {
     return key >>> 57 == PADDED_MARK >>> 57 ? key & ((1L << NUMBER_BITS) - 1) : key;
+  }
+
+  /** The id that a number's key stands for, with its padding. */
+  public static String spelling(long key) {
+    long number = unpadded(key);
+    int padding = number == key ? 0 : (int) (key >>> NUMBER_BITS) % PADDINGS;
+    return "+".repeat(padding % 2)
+        + "0".repeat(padding / 6)
+        + number
+        + List.of("", ".0", ".00").get(padding % 6 / 2);
   }
 
   /** An integer or a UUID as PostgreSQL prints it. Any other text stays as it is. */

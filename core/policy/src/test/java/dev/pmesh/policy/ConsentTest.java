@@ -108,6 +108,8 @@ class ConsentTest {
     }
     choose(new Choice(5, Choice.Action.ERASE, "00#"));
     assertThat(List.of("5", "005")).filteredOn(policy.consent()::isErased).containsOnly("005");
+    choose(Choice.grant("05", "ads"), Choice.grant("5", "ads"));
+    assertThat(policy.consent().isErased("005")).isTrue();
     choose(Choice.grant("005", "ads"));
     assertThat(policy.consent().isErased("005")).isFalse();
   }
@@ -204,10 +206,36 @@ class ConsentTest {
   }
 
   @Test
+  void choicesThatAnEarlierReleaseWouldMisreadHaveALaterFormat() {
+    choose(Choice.withdraw("7", "ads"), Choice.grant("008", "ads"));
+    assertThat(policy.choices().deltaFrom(Choices.NONE)).startsWith(1);
+    choose(Choice.withdraw("009", "ads"));
+    byte[] bytes = policy.choices().deltaFrom(Choices.NONE);
+    assertThat(bytes).startsWith(2);
+    assertThat(Choices.NONE.applyDelta(ByteBuffer.wrap(bytes)).spellings(9))
+        .containsExactly(9, Members.key("009"));
+    assertThat(policy.consent().hasChosen(9, "ads")).isTrue();
+  }
+
+  @Test
+  void everyOwnerApprovesMoreUseOfADeclassifierThatMakesAggregates() {
+    String text =
+        TEXT.replace("subjects: {", "subjects: {sum: aggregates, ") + "declassifiers: {%s}";
+    Policy before = policy.next(text.formatted("sum: {by: [feed]}"));
+    assertThat(Approvals.required(before, before.next(text.formatted("sum: {by: [feed, ads]}"))))
+        .containsKeys("product", "privacy");
+    assertThat(
+            Approvals.required(
+                before, before.next(text.formatted("sum: {by: []}, other: {by: [ads]}"))))
+        .isEmpty();
+  }
+
+  @Test
   void anIdHasOneKeyHoweverItIsGiven() {
     assertThat(Members.key("7")).isEqualTo(Members.key(7)).isNotEqualTo(Members.key("7.5"));
     assertThat(List.of("07", "0000000007", "7.0", "+7", "7.00"))
-        .allMatch(id -> Members.unpadded(Members.key(id)) == 7);
+        .allMatch(id -> Members.unpadded(Members.key(id)) == 7)
+        .allMatch(id -> Members.spelling(Members.key(id)).equals(id));
     assertThat(Members.key("-7")).isEqualTo(Members.key(-7)).isEqualTo(Members.key("-07"));
     assertThat(Members.key("9223372036854775808")).isNegative();
     assertThat(Members.key("123E4567-E89B-12D3-A456-426614174000"))

@@ -61,11 +61,15 @@ public final class MemberCommand extends AdminCommand {
     lines.add(report.getHistoryCount() == 0 ? "No choice is on record." : "History:");
     for (var step : report.getHistoryList()) {
       var choice = StampedChoices.plain(step.getChoice());
+      String as =
+          choice.member() == Members.refusalKey(member)
+              ? ""
+              : " as " + Members.spelling(choice.member());
       lines.add(
           "  %s  %s, by %s (audit id %s)"
               .formatted(
                   Instant.ofEpochMilli(step.getMillis()),
-                  (choice.action() + " " + choice.purpose()).strip(),
+                  (choice.action() + " " + choice.purpose()).strip() + as,
                   step.getBy(),
                   step.getAuditId()));
     }

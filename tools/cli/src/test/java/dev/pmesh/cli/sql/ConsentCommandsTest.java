@@ -66,6 +66,8 @@ class ConsentCommandsTest extends OnALocalCluster {
     assertThat(pmesh(1, "consent", "withdraw", "4,000", "ads")).contains("--text-ids");
     assertThat(pmesh(1, "consent", "erase", "4,000")).contains("--text-ids");
     pmesh(0, "consent", "withdraw", "--text-ids", "4,000", "ads");
+    String unquoted = file("comma.csv", "purpose,choice,member\nads,withdraw,4,123");
+    assertThat(pmesh(1, "consent", "import", unquoted)).contains("row 2: it has more columns");
     String twice = file("twice.csv", "member,purpose,choice,choice\n4,ads,grant,withdraw");
     assertThat(pmesh(1, "consent", "import", twice)).contains("once each");
     pmesh(0, "consent", "grant", "+02.00", "ads");

@@ -55,9 +55,9 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boo
           (index, whose) -> {
             Scan scan = analysis.scans().get(index);
             String key =
-                scan.place() == Scan.Place.NESTED
-                    ? whose.key(scan.handedUp(), form.exact)
-                    : whose.key(scan, form.exact);
+                whose.shownKey(
+                    scan.place() == Scan.Place.NESTED ? scan.handedUp() : whose.id(scan),
+                    form.exact);
             columns.add(Sql.of(key + " AS pmesh_member_" + index));
           });
       return columns;
@@ -71,7 +71,8 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boo
       form.shown.forEach(
           (index, whose) -> {
             Scan scan = analysis.scans().get(index);
-            String key = whose.key(grouping.screened().apply(scan, whose.column()), form.exact);
+            String key =
+                whose.shownKey(grouping.screened().apply(scan, whose.column()), form.exact);
             // The server computes equal aggregates once.
             columns.add((grouping.keyed() ? Kind.ROW : Kind.TOTAL).column(key, all));
             if (scan.place() == Scan.Place.SUMMED) {

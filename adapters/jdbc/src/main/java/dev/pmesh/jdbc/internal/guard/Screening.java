@@ -88,6 +88,7 @@ final class Screening {
   }
 
   Outcome run(Execution execution) throws SQLException {
+    ErasedRows.block(session.readers().gate(), plan, List.of(parameters));
     sort(execution.permittedRowsOnly());
     if (byRows.isEmpty()) {
       session.attribute(Attribution.pinned(policy, plan, List.of(parameters)));
@@ -263,6 +264,7 @@ final class Screening {
     while (rows.next()) {
       Objects.requireNonNull(members.ofRow()).stream()
           .filter(m -> !screen.admits(m))
+          .map(m -> screen.admitsByDefault() ? Members.unpadded(m) : m)
           .forEach(refused::add);
     }
     rows.beforeFirst();

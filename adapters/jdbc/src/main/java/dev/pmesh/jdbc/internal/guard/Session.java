@@ -267,6 +267,7 @@ final class Session {
           transaction.joinSettings(plan);
           if (gate.policy().consent().isUsed()) {
             requireSwept(plan);
+            ErasedRows.block(gate, plan, entries);
             attribute(Attribution.pinned(gate.policy(), plan, entries));
           }
           runner.unprepared = plan.analysis().readsClock();

@@ -67,7 +67,7 @@ public record Whose(String column, KeyType type) {
 
   /** An expression for the {@linkplain Members key} of a scan's row, or else null. */
   String key(Scan scan, boolean exact) {
-    return key(scan.alias() + "." + Sql.quote(column), exact);
+    return key(id(scan), exact);
   }
 
   /**
@@ -81,6 +81,17 @@ public record Whose(String column, KeyType type) {
       case UUID -> "pmesh.member(" + id + ")";
       default -> (exact ? "pmesh.exact_member(" : "pmesh.member(") + id + ")";
     };
+  }
+
+  /** The key that names a row's member. It outlasts a change of the default, as labels keep it. */
+  String shownKey(String id, boolean exact) {
+    String own = key(id, true);
+    return own.equals(key(id, exact)) ? own : "coalesce(" + own + ", " + key(id, exact) + ")";
+  }
+
+  /** The column in a scan's row. */
+  String id(Scan scan) {
+    return scan.alias() + "." + Sql.quote(column);
   }
 
   /** The only members whose rows matter to a scan, or null if they could be any. */

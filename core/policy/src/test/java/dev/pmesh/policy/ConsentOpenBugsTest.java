@@ -1,0 +1,92 @@
+package dev.pmesh.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.internal.review.Diff;
+import dev.pmesh.policy.internal.review.StraySources;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs that the policy's own classes show. */
+class ConsentOpenBugsTest {
+  private static final String TEXT =
+      """
+      purposes: [ads]
+      categories: {profile: {owner: product, allow: [ads]}}
+      destinations: {ads: {kind: sink, purposes: [ads]}, "ev-*": {kind: topic, carrier: true}}
+      consent: {ads: opt_out}
+      """;
+
+  private Policy policy = Policy.EMPTY.next(TEXT).inForce(1, Choices.NONE);
+
+  private void choose(Choice... choices) {
+    policy = policy.inForce(policy.edition() + 1, policy.choices().with(List.of(choices)));
+  }
+
+  private void assertKeptFromAds(String id) {
+    Label hers = Label.PUBLIC.about(policy.consent().of(id));
+    assertThat(policy.destination("ads").check(hers)).isEqualTo(Verdict.BLOCK);
+  }
+
+  @Test
+  void nineMembersInACallOutlastAStrangersChoice() {
+    Subjects nine =
+        IntStream.range(0, 9)
+            .mapToObj(policy.consent()::of)
+            .reduce(Subjects.NOBODY, Subjects::join);
+    Label sent = Label.decode(Label.PUBLIC.about(nine).encode());
+    Destination ads = policy.destination("ads");
+    assertThat(ads.check(sent)).isEqualTo(Verdict.ALLOW);
+    choose(Choice.withdraw("99", "ads"));
+    ExpectedFailure.of(
+        "batches-block-others", () -> assertThat(ads.check(sent)).isEqualTo(Verdict.ALLOW));
+  }
+
+  @Test
+  void aGrantOfThePlainNumberLeavesALongPaddedIdsWithdrawal() {
+    choose(Choice.withdraw("001234567890123456", "ads"));
+    assertKeptFromAds("1234567890123456");
+    choose(Choice.grant("1234567890123456", "ads"));
+    ExpectedFailure.of("long-padded-ids", () -> assertKeptFromAds("1234567890123456"));
+  }
+
+  @Test
+  void aNumbersWithdrawalBindsItAtAnyWidth() {
+    choose(Choice.withdraw("42", "ads"));
+    assertKeptFromAds("0".repeat(29) + "42");
+    ExpectedFailure.of(
+        "wide-padded-id-ignores-withdrawal", () -> assertKeptFromAds("0".repeat(34) + "42"));
+  }
+
+  /** One hashed key in 64 is also some padded number's. */
+  @Test
+  void twoIdsNeverShareTheirChoices() {
+    for (int n = 0; ; n++) {
+      String hers = "member-" + n;
+      long key = Members.key(hers);
+      String his = "0" + Members.unpadded(key);
+      if (Members.key(his) == key) {
+        choose(Choice.withdraw(hers, "ads"), Choice.grant(his, "ads"));
+        ExpectedFailure.of("id-hashes-collide", () -> assertKeptFromAds(hers));
+        return;
+      }
+    }
+  }
+
+  @Test
+  void aDiffShowsWhatOptInWouldBlock() {
+    Diff diff = Diff.between(policy, policy.next(TEXT.replace("opt_out", "opt_in")));
+    ExpectedFailure.of("diff-ignores-consent", () -> assertThat(diff.lost()).isNotEmpty());
+  }
+
+  /** This is the only check of a first policy that comes through {@code pmesh up}. */
+  @Test
+  void aWhollyWrongNameInAFirstPolicyIsRejected() {
+    Policy first = Policy.EMPTY.next(TEXT + "sources: {edits: [profile]}");
+    ExpectedFailure.of(
+        "wrong-name-passes-for-route",
+        () -> assertThat(StraySources.among(first, List.of())).isNotEmpty());
+  }
+}
