@@ -57,7 +57,11 @@ final class Broker implements AutoCloseable {
 
   /** Opens a sidecar's port for this broker, and gives its address. */
   String behind(Sidecar sidecar) throws IOException {
-    sidecar.kafka(0, kafka.bootstrap(), service);
+    return behind(sidecar, 0);
+  }
+
+  String behind(Sidecar sidecar, int port) throws IOException {
+    sidecar.kafka(port, kafka.bootstrap(), service);
     return sidecar.environment().get("KAFKA_BOOTSTRAP_SERVERS");
   }
 

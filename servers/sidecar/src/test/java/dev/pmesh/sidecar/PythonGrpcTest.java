@@ -136,4 +136,28 @@ class PythonGrpcTest extends Scenario {
     assertThatThrownBy(() -> request("faith", () -> Rig.call(model, "fail")))
         .hasMessageStartingWith("UNAVAILABLE");
   }
+
+  @Test
+  void aProgramMayPingAsOftenAsItLikes() throws Exception {
+    Sidecar sidecar = rig.sidecar(mesh, "model");
+    start("model", sidecar);
+    String script =
+        """
+        proxy = http.client.HTTPConnection(os.environ['HTTP_PROXY'].removeprefix('http://'))
+        proxy.set_tunnel('ads', 443)
+        proxy.send(b'PRI * HTTP/2.0\\r\\n\\r\\nSM\\r\\n\\r\\n' + bytes.fromhex('000000040000000000'))
+        frames = proxy.sock.makefile('rb')
+        for _ in range(10):
+            proxy.send(bytes.fromhex('000008060000000000') + b'12345678')
+            kind = None
+            while kind not in (6, 7):
+                head = frames.read(9)
+                kind = head[3]
+                frames.read(int.from_bytes(head[:3], 'big'))
+            print('pong' if kind == 6 else 'go away')
+        """;
+    assertThat(rig.python(sidecar.environment(), "http.client", script).lines())
+        .hasSize(10)
+        .containsOnly("pong");
+  }
 }

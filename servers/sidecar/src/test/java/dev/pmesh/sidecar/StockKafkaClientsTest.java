@@ -3,9 +3,7 @@ package dev.pmesh.sidecar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.enforcer.Scope;
 import dev.pmesh.http.MeshHttpClient;
-import dev.pmesh.kafka.GuardedConsumer;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.Tally;
 import java.io.IOException;
@@ -13,12 +11,10 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,78 +26,11 @@ import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.state.BuiltInDslStoreSuppliers;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** confluent-kafka and Kafka Streams behind a sidecar, between guarded producers and consumers. */
-class StockKafkaClientsTest extends Scenario {
-  private static final String CLIENTS =
-      """
-      from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
-      brokers = {'bootstrap.servers': os.environ['KAFKA_BOOTSTRAP_SERVERS']}
-      def read(topic, count):
-          consumer = Consumer({**brokers, 'group.id': topic + str(os.getpid()), 'auto.offset.reset': 'earliest', 'check.crcs': True})
-          consumer.subscribe([topic])
-          records = consumer.consume(count)
-          consumer.close()
-          return records
-      def send(producer, topic, *values, **more):
-          outcomes = set()
-          for value in values:
-              producer.produce(topic, value, on_delivery=lambda error, record: outcomes.add(error.name() if error else 'sent'), **more)
-          producer.flush()
-          print(*outcomes)
-      """;
-
-  private static Broker broker;
-
-  @BeforeAll
-  static void startBroker(@TempDir Path dir) throws IOException {
-    broker = new Broker(dir);
-  }
-
-  @AfterAll
-  static void stopBroker() {
-    broker.close();
-  }
-
-  private Rig.Running python(String service, String script, String... topics) throws Exception {
-    Sidecar sidecar = rig.sidecar(mesh, service);
-    broker.behind(sidecar);
-    return rig.python(sidecar.environment(), "confluent_kafka", CLIENTS + script, topics);
-  }
-
-  /** Sends one batch, with a record from each route that has the route's name as its value. */
-  private String topicWith(String... routes) {
-    String topic = broker.topic("in");
-    Map<String, Object> together = Map.of("linger.ms", 60_000, "compression.type", "gzip");
-    try (var producer =
-        broker.guard(gateway).producer(new StringSerializer(), new StringSerializer(), together)) {
-      for (String route : routes) {
-        try (Scope scope = gateway.enter(route)) {
-          Future<?> unused = producer.send(new ProducerRecord<>(topic, "ann", route));
-        }
-      }
-    }
-    return topic;
-  }
-
-  /** The first records of a topic, each with its categories. */
-  private List<String> read(String topic, int count) {
-    List<String> records = Collections.synchronizedList(new ArrayList<>());
-    try (GuardedConsumer consumer =
-        broker
-            .guard(gateway)
-            .consumer(topic, new StringDeserializer(), new StringDeserializer())
-            .topics(topic)
-            .start(record -> records.add(labelled(record.value())))) {
-      await().atMost(PATIENCE).until(() -> records.size() >= count);
-    }
-    return records;
-  }
-
+class StockKafkaClientsTest extends BrokerScenario {
   @Test
   void whatAProgramProducesCarriesWhatItHasConsumed() throws Exception {
     String out = broker.topic("out");
@@ -129,15 +58,16 @@ class StockKafkaClientsTest extends Scenario {
 
   @Test
   void aForbiddenRecordIsAuditedAndSkippedAndTheOthersKeepTheirOffsets() throws Exception {
-    String topic = topicWith("faith", "open", "faith", "town", "birth", "faith");
+    String topic = topicWith("faith", "open", "faith", "town", "birth", "faith", "town");
     assertThat(
             python(
                     "ads",
                     "for each in read(sys.argv[1], 3): print(each.offset(), each.value().decode())",
                     topic)
                 .lines())
-        .containsExactly("1 open", "3 town", "4 birth");
-    assertThat(mesh.audit().toString()).contains(topic + "-0@0", topic + "-0@2", topic + "-0@5");
+        .containsExactly("1 open", "3 town", "6 town");
+    assertThat(mesh.audit().toString())
+        .contains(topic + "-0@0", topic + "-0@2", topic + "-0@4", topic + "-0@5");
     await()
         .atMost(PATIENCE)
         .untilAsserted(
