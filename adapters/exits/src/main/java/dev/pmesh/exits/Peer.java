@@ -47,6 +47,11 @@ public final class Peer {
 
   /** What a sidecar knows its program to hold, even if the policy calls that stateless. */
   public interface Memory {
+    /** Called before a hand-over is checked. It may wait, and gives null to let that go on. */
+    default @Nullable Denial admit(Zone zone, Label label) {
+      return null;
+    }
+
     /** Called before any of the data leaves. */
     void add(Label label);
 
@@ -166,21 +171,32 @@ public final class Peer {
   /** See {@link HandOver#begin}. */
   @CheckReturnValue
   public HandOver handOver(Zone zone, Label label, Consumer<HandOver> abort) {
-    return remembered(HandOver.begin(gate, zone, label, target, abort));
+    Denial denial = admit(zone, label);
+    return denial != null
+        ? HandOver.denied(gate, zone, target, denial)
+        : remembered(HandOver.begin(gate, zone, label, target, abort));
   }
 
   /** See {@link HandOver#resting}. */
   @CheckReturnValue
   public HandOver restingHandOver(Zone zone, Label label, Consumer<HandOver> abort) {
-    return remembered(HandOver.resting(gate, zone, label, target, abort));
+    Denial denial = admit(zone, label);
+    return denial != null
+        ? HandOver.denied(gate, zone, target, denial)
+        : remembered(HandOver.resting(gate, zone, label, target, abort));
   }
 
   /** See {@link HandOver#widen}. */
   @CheckReturnValue
   public @Nullable Denial widen(HandOver handOver, Zone zone, Label label) {
-    Denial denial = handOver.widen(zone, label);
+    Denial denial = admit(zone, label);
+    denial = denial != null ? denial : handOver.widen(zone, label);
     remember(label, denial);
     return denial;
+  }
+
+  private @Nullable Denial admit(Zone zone, Label label) {
+    return memory == null ? null : memory.admit(zone, label);
   }
 
   private HandOver remembered(HandOver handOver) {

@@ -38,7 +38,7 @@ public final class Sidecar implements Closeable {
   public Sidecar(Enforcer enforcer, Owner owner) {
     this.enforcer = enforcer;
     this.owner = owner;
-    this.program = new Program(enforcer.gate());
+    this.program = parts.register(new Program(enforcer.gate(), owner));
   }
 
   /** Lets the program call services, whose instances are given as {@code host:port}. */

@@ -160,11 +160,12 @@ class LastingLabelsTest extends Scenario {
             "" + port);
     assertThat(stranger.port()).isEqualTo(port);
     startSidecar("scorer");
-    for (int round = 0; round < 20; round++) {
-      assertThat(post("faith", "/unread-429", "x")).startsWith("status");
+    for (int round = 0; round < 12; round++) {
+      startSidecar("scorer");
       assertThat(post("faith", "/", "quaker")).matches("quaker .*|status 502 .*");
     }
-    await().atMost(PATIENCE).until(() -> post("faith", "/", "quaker").startsWith("quaker"));
+    stranger.process().destroyForcibly().waitFor();
+    assertThat(post("faith", "/", "quaker")).isEqualTo("quaker [religion]");
   }
 
   @Test

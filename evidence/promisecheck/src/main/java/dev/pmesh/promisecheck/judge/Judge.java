@@ -178,8 +178,10 @@ public final class Judge {
           there != null && there.id() == event.id(),
           Promise.RECORDS_ARE_KEPT,
           () -> there + " was acknowledged at the offset of " + event);
-      // A stock consumer hears nothing of what is skipped for it.
+      // A stock consumer hears nothing of what is skipped for it, and it gets only one half of a
+      // pair.
       if (run.hop() == Hop.SIDECAR
+          && (event.truth() & (Rules.LEFT | Rules.RIGHT)) == 0
           && new Rules(Rules.ALL_BANS).allows(event.truth(), Rules.TRAINER)) {
         verdict.require(
             evidence.arrived(Rules.TRAINER, event.id(), settled),

@@ -11,6 +11,7 @@ import io.grpc.Attributes;
 import io.grpc.ClientInterceptors;
 import io.grpc.ClientTransportFilter;
 import io.grpc.ConnectivityState;
+import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -21,6 +22,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
 
 /** Where the mesh calls the program over gRPC. */
 public final class GrpcFront implements Closeable {
@@ -45,9 +48,15 @@ public final class GrpcFront implements Closeable {
                   @Override
                   public Attributes transportReady(Attributes transport) {
                     try {
-                      owner.requireListening(Door.loopback(port));
+                      owner.requireReached(
+                          Door.loopback(port),
+                          (InetSocketAddress)
+                              Objects.requireNonNull(
+                                  transport.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)));
                       return transport;
                     } catch (ConnectException stranger) {
+                      LoggerFactory.getLogger(GrpcFront.class)
+                          .warn("A call failed: {}", stranger.getMessage());
                       throw Status.UNAVAILABLE.withCause(stranger).asRuntimeException();
                     }
                   }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,9 @@ public final class GrpcProxy implements Door.Service, Closeable {
                     .build());
     this.server =
         loop.serve(ProgramGrpc.server(Door.loopback(0)))
+            // Its pings cost little here, and are not for the sidecar to judge.
+            .permitKeepAliveTime(0, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
             .fallbackHandlerRegistry(
                 Relay.allMethods(

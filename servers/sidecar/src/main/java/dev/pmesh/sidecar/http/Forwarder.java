@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
 import dev.pmesh.sidecar.program.Line;
 import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.sidecar.program.Program;
@@ -25,9 +26,11 @@ import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,12 +52,30 @@ final class Forwarder extends HttpServlet {
 
   private static final class Connection extends DefaultBHttpClientConnection {
     final HttpLine line;
+    final String caller;
     long usedNanos;
 
-    Connection(Line to) throws IOException {
+    /** Of all that has passed on it. Any of that may still come back, as a later answer. */
+    Label carried = Label.PUBLIC;
+
+    Connection(Line to, String caller) throws IOException {
       super(HttpLine.LIMITS, null, ISO_8859_1.newEncoder());
       line = new HttpLine(to);
       bind(line);
+      this.caller = caller;
+    }
+
+    boolean isFresh() {
+      return System.nanoTime() - usedNanos < IDLE_NANOS;
+    }
+
+    /** Whether the program has sent what nobody asked for. */
+    boolean hasSurplus() {
+      try {
+        return line.withoutWaiting(() -> isDataAvailable(Timeout.ONE_MILLISECOND));
+      } catch (IOException broken) {
+        return true;
+      }
     }
   }
 
@@ -67,20 +88,32 @@ final class Forwarder extends HttpServlet {
   @Override
   protected void service(HttpServletRequest request, HttpServletResponse response)
       throws IOException {
+    try (Program.Request work = program.newRequest()) {
+      forward(request, response, work);
+    }
+  }
+
+  private void forward(
+      HttpServletRequest request, HttpServletResponse response, Program.Request work)
+      throws IOException {
     Connection connection;
     try {
-      connection = connection();
+      connection = connection(request.getServletConnection().getConnectionId(), work);
     } catch (ConnectException e) {
-      log.warn("A request failed: the program does not listen on port {}", port);
+      log.warn("A request did not reach the program on port {}: {}", port, e.getMessage());
       response.sendError(HttpServletResponse.SC_BAD_GATEWAY);
       return;
     }
     boolean reusable = false;
-    try (Program.Request work = program.newRequest()) {
+    try {
       connection.line.beginExchange(work.peer(), Zone.current());
       Answer answer = ask(request, work.token(), connection);
       passOn(answer, request.getMethod(), connection.line, response);
-      reusable = answer.keepsAlive() && !connection.line.wasDeclined();
+      connection.carried = work.got();
+      // A server that turns a request down has seldom read its body.
+      boolean mayBeUnread =
+          hasBody(request) && answer.head().getCode() >= HttpStatus.SC_REDIRECTION;
+      reusable = answer.keepsAlive() && !connection.line.wasDeclined() && !mayBeUnread;
     } catch (HttpException | IOException failure) {
       if (response.isCommitted() || FlowException.behind(failure) != null) {
         throw new IOException("the response was cut short", FlowException.behind(failure));
@@ -91,6 +124,7 @@ final class Forwarder extends HttpServlet {
     } finally {
       if (reusable) {
         connection.usedNanos = System.nanoTime();
+
         idle.push(connection);
       } else {
         connection.close(CloseMode.GRACEFUL);
@@ -98,14 +132,35 @@ final class Forwarder extends HttpServlet {
     }
   }
 
-  private Connection connection() throws IOException {
-    for (Connection kept = idle.poll(); kept != null; kept = idle.poll()) {
-      if (System.nanoTime() - kept.usedNanos < IDLE_NANOS) {
-        return kept;
+  private static boolean hasBody(HttpServletRequest request) {
+    return request.getContentLengthLong() > 0
+        || request.getHeader(HttpHeaders.TRANSFER_ENCODING) != null;
+  }
+
+  /**
+   * Nothing shows for sure that the program has read all of a request, or will not answer again. So
+   * a connection serves one connection of one caller's, and only requests that may see its past.
+   */
+  private Connection connection(String caller, Program.Request work) throws IOException {
+    Connection replaced = idle.peekLast();
+    for (Connection kept : idle) {
+      if (kept.caller.equals(caller)) {
+        replaced = kept;
+      } else if (!kept.isFresh() && idle.remove(kept)) {
+        kept.close(CloseMode.GRACEFUL);
       }
-      kept.close(CloseMode.GRACEFUL);
     }
-    return new Connection(Line.to(port, owner));
+    if (replaced != null && idle.remove(replaced)) {
+      if (replaced.caller.equals(caller)
+          && replaced.isFresh()
+          && Zone.current().label().join(work.got()).covers(replaced.carried)
+          && !replaced.hasSurplus()) {
+        return replaced;
+      }
+      // A server with one thread takes no other while it has this one.
+      replaced.close(CloseMode.GRACEFUL);
+    }
+    return new Connection(Line.to(port, owner), caller);
   }
 
   private Answer ask(HttpServletRequest request, @Nullable String token, Connection connection)

@@ -43,6 +43,7 @@ final class HttpLine extends SocketHolder {
   private boolean cut;
   private boolean declined;
   private boolean readsAhead = true;
+  private boolean waits = true;
 
   HttpLine(Line line) {
     super(line.socket());
@@ -66,6 +67,20 @@ final class HttpLine extends SocketHolder {
 
   void endExchange() {
     written = false;
+  }
+
+  /** Runs a look for input, to which only bytes that have arrived by now count. */
+  boolean withoutWaiting(Look look) throws IOException {
+    waits = false;
+    try {
+      return look.finds();
+    } finally {
+      waits = true;
+    }
+  }
+
+  interface Look {
+    boolean finds() throws IOException;
   }
 
   /** Whether the program has had any bytes of this exchange. */
@@ -145,6 +160,9 @@ final class HttpLine extends SocketHolder {
     return new FilterInputStream(line.input()) {
       @Override
       public int read(byte[] into, int offset, int length) throws IOException {
+        if (!waits && in.available() == 0) {
+          return 0;
+        }
         return in.read(into, offset, readsAhead ? length : Math.min(length, 1));
       }
     };

@@ -4,12 +4,21 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /** Makes batches that stand for others, with their producer, sequence and offsets. */
 final class Batches {
+  /** The most that {@link #thin} writes besides records: a batch's head, and a marker. */
+  static final int OVERHEAD_BYTES = 140;
+
+  /** An id that no producer has. */
+  private static final long NOBODY = Long.MAX_VALUE;
+
   private Batches() {}
 
   /** A builder, which grows beyond the size that it is given. */
@@ -31,39 +40,46 @@ final class Batches {
         Integer.MAX_VALUE);
   }
 
+  /** Brokers count packed bytes, and a batch's labels mostly repeat each other. */
+  static MemoryRecords packedIfOver(int bytes, MemoryRecords one) {
+    RecordBatch batch = one.firstBatch();
+    if (one.sizeInBytes() <= bytes || batch.isCompressed()) {
+      return one;
+    }
+    MemoryRecordsBuilder packed =
+        like(batch, bytes, Compression.gzip().build(), batch.baseSequence());
+    batch.forEach(packed::append);
+    return packed.build();
+  }
+
   /**
-   * Some records of a batch, as compaction leaves them: a consumer goes on after the last offset.
+   * Writes some records of a batch, after which a consumer goes on past the last offset. A gap at
+   * the end gets a transaction's marker: all clients pass over those, and not over an empty batch.
    */
-  static ByteBuffer thinned(
-      RecordBatch batch, List<ConsumerRecord<byte[], byte[]>> kept, long lastOffset) {
-    if (kept.isEmpty()) {
-      ByteBuffer empty = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-      DefaultRecordBatch.writeEmptyHeader(
-          empty,
-          RecordBatch.MAGIC_VALUE_V2,
-          batch.producerId(),
-          batch.producerEpoch(),
-          batch.baseSequence(),
-          batch.baseOffset(),
-          lastOffset,
-          batch.partitionLeaderEpoch(),
-          batch.timestampType(),
-          RecordBatch.NO_TIMESTAMP,
-          batch.isTransactional(),
-          false);
-      return empty.flip();
+  static void thin(
+      RecordBatch batch,
+      List<ConsumerRecord<byte[], byte[]>> kept,
+      long lastOffset,
+      ByteBufferOutputStream out) {
+    if (!kept.isEmpty()) {
+      MemoryRecordsBuilder builder =
+          like(batch, batch.sizeInBytes(), Compression.NONE, batch.baseSequence());
+      for (ConsumerRecord<byte[], byte[]> record : kept) {
+        builder.appendWithOffset(
+            record.offset(),
+            record.timestamp(),
+            record.key(),
+            record.value(),
+            record.headers().toArray());
+      }
+      out.write(builder.build().buffer());
     }
-    MemoryRecordsBuilder builder =
-        like(batch, batch.sizeInBytes(), Compression.NONE, batch.baseSequence());
-    for (ConsumerRecord<byte[], byte[]> record : kept) {
-      builder.appendWithOffset(
-          record.offset(),
-          record.timestamp(),
-          record.key(),
-          record.value(),
-          record.headers().toArray());
+    if (kept.isEmpty() || kept.get(kept.size() - 1).offset() < lastOffset) {
+      var marker = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
+      out.write(
+          MemoryRecords.withEndTransactionMarker(
+                  lastOffset, 0, batch.partitionLeaderEpoch(), NOBODY, (short) 0, marker)
+              .buffer());
     }
-    builder.overrideLastOffset(lastOffset);
-    return builder.build().buffer();
   }
 }

@@ -90,11 +90,6 @@ final class BrokerLine {
         header.data(), header.headerVersion(), request, header.apiVersion());
   }
 
-  /** Sends a request that gets no answer. */
-  void tell(RequestHeader header, ApiMessage request) throws IOException {
-    out.write(framed(bytes(header, request)).array());
-  }
-
   ByteBuffer ask(ByteBuffer request) throws IOException {
     out.write(framed(request).array());
     return read(in);

@@ -7,7 +7,6 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.policy.Label;
-import dev.pmesh.sidecar.program.Door;
 import dev.pmesh.sidecar.program.Line;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -18,11 +17,11 @@ import java.util.Set;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -31,7 +30,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -47,7 +45,7 @@ final class Conversation {
   static final Duration PAUSE = Duration.ofMillis(250);
 
   /** Later versions of Produce and Fetch give a topic's id, and a label is sealed to its name. */
-  private static final short LAST_WITH_NAMES = 12;
+  static final short LAST_WITH_NAMES = 12;
 
   private static final Set<ApiKeys> REWRITTEN =
       EnumSet.of(
@@ -57,6 +55,7 @@ final class Conversation {
           ApiKeys.DESCRIBE_CLUSTER,
           ApiKeys.PRODUCE,
           ApiKeys.FETCH,
+          ApiKeys.LIST_OFFSETS,
           ApiKeys.INIT_PRODUCER_ID,
           ApiKeys.END_TXN,
           ApiKeys.OFFSET_COMMIT,
@@ -66,7 +65,6 @@ final class Conversation {
   /** These hold no record and no broker's address. The brokers' ACLs still judge them. */
   private static final Set<ApiKeys> UNCHANGED =
       EnumSet.of(
-          ApiKeys.LIST_OFFSETS,
           ApiKeys.OFFSET_FOR_LEADER_EPOCH,
           ApiKeys.JOIN_GROUP,
           ApiKeys.SYNC_GROUP,
@@ -140,7 +138,7 @@ final class Conversation {
       Zone zone = newZone();
       // If not even an empty answer may pass, each retry would audit the same records again.
       line.handOver(program, zone, ByteBuffer.allocate(0));
-      Fetch fetch = new Fetch(proxy, labels, zone);
+      Fetch fetch = new Fetch(proxy, labels, (record, label) -> zone.join(label, record.topic()));
       ByteBuffer answer = bytes(header, fetch.ask(header, wanted, broker));
       line.handOver(program, zone, answer, fetch.lastCheck());
     } else if (request instanceof OffsetFetchRequestData) {
@@ -148,11 +146,13 @@ final class Conversation {
       Zone zone = newZone();
       new OffsetNotes(proxy).open(offsets, zone);
       line.handOver(program, zone, bytes(header, offsets));
-    } else if (request instanceof EndTxnRequestData end
-        && !proxy.transactions.mayEnd(end, program)) {
-      line.write(
-          bytes(
-              header, new EndTxnResponseData().setErrorCode(Errors.TRANSACTION_ABORTABLE.code())));
+    } else if (request instanceof ListOffsetsRequestData times) {
+      Zone zone = newZone();
+      ByteBuffer answer =
+          bytes(header, new TimeSearch(proxy, labels, broker, header, times).ask(zone));
+      line.handOver(program, zone, answer);
+    } else if (request instanceof EndTxnRequestData end) {
+      line.write(bytes(header, proxy.transactions.end(header, end, broker)));
     } else {
       new OffsetNotes(proxy).seal(request);
       ApiMessage response = broker.ask(header, request);
@@ -183,18 +183,24 @@ final class Conversation {
       }
     } else if (response instanceof MetadataResponseData metadata) {
       for (var node : metadata.brokers()) {
-        node.setPort(proxy.portFor(node.host(), node.port())).setHost(Door.HOST);
+        node.setHost(proxy.hostFor(node.nodeId(), node.host(), node.port())).setPort(proxy.port());
       }
     } else if (response instanceof DescribeClusterResponseData cluster) {
       for (var node : cluster.brokers()) {
-        node.setPort(proxy.portFor(node.host(), node.port())).setHost(Door.HOST);
+        node.setHost(proxy.hostFor(node.brokerId(), node.host(), node.port()))
+            .setPort(proxy.port());
       }
     } else if (response instanceof FindCoordinatorResponseData found) {
       if (found.port() > 0) {
-        found.setPort(proxy.portFor(found.host(), found.port())).setHost(Door.HOST);
+        found
+            .setHost(proxy.hostFor(found.nodeId(), found.host(), found.port()))
+            .setPort(proxy.port());
       }
       for (var node : found.coordinators()) {
-        node.setPort(proxy.portFor(node.host(), node.port())).setHost(Door.HOST);
+        if (node.port() > 0) {
+          node.setHost(proxy.hostFor(node.nodeId(), node.host(), node.port()))
+              .setPort(proxy.port());
+        }
       }
     }
   }

@@ -9,9 +9,9 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
-import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.BlockedRecord;
 import dev.pmesh.kafka.StoppedPartitionException;
+import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
@@ -26,11 +26,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
@@ -62,10 +64,17 @@ final class Fetch {
   private final KafkaProxy proxy;
   private final Gate gate;
   private final LabelReader labels;
-  private final Zone zone;
+  private final BiConsumer<ConsumerRecord<byte[], byte[]>, Label> permitted;
   private final Set<Label> given = new HashSet<>();
   private Label joined = Label.PUBLIC;
+
+  /** Of the records that were looked at, unpacked. */
   private long bytes;
+
+  /** The count of those at which the present partition's share of the answer is full. */
+  private long limit;
+
+  private boolean advanced;
 
   /** A record and its verdict. One that {@code stops} its partition is not passed over. */
   private record Screened(
@@ -74,12 +83,15 @@ final class Fetch {
   /** The screened records of a batch, which reach up to an offset. */
   private record Part(RecordBatch batch, List<Screened> records, long lastOffset) {}
 
-  /** Takes a zone that is to get the label of the answer. */
-  Fetch(KafkaProxy proxy, LabelReader labels, Zone zone) {
+  /** Takes one who hears of each record of the answer, with its label. */
+  Fetch(
+      KafkaProxy proxy,
+      LabelReader labels,
+      BiConsumer<ConsumerRecord<byte[], byte[]>, Label> permitted) {
     this.proxy = proxy;
-    this.gate = zone.gate();
+    this.gate = proxy.guard.gate();
     this.labels = labels;
-    this.zone = zone;
+    this.permitted = permitted;
   }
 
   FetchResponseData ask(RequestHeader header, FetchRequestData request, BrokerLine broker)
@@ -91,15 +103,12 @@ final class Fetch {
     request.setMaxBytes(Math.min(request.maxBytes(), MAX_BYTES));
     // Otherwise stopped partitions at the front could use up each answer.
     Collections.shuffle(request.topics());
-    Map<TopicPartition, Long> offsets = new HashMap<>();
+    Map<TopicPartition, FetchPartition> asked = new HashMap<>();
     for (FetchTopic topic : request.topics()) {
       Collections.shuffle(topic.partitions());
       topic
           .partitions()
-          .forEach(
-              each ->
-                  offsets.put(
-                      new TopicPartition(topic.topic(), each.partition()), each.fetchOffset()));
+          .forEach(each -> asked.put(new TopicPartition(topic.topic(), each.partition()), each));
     }
 
     var response = (FetchResponseData) broker.ask(header, request);
@@ -110,10 +119,12 @@ final class Fetch {
       for (FetchableTopicResponse topic : response.responses()) {
         for (PartitionData partition : topic.partitions()) {
           partition.setCurrentLeader(new FetchResponseData.LeaderIdAndEpoch());
-          long from =
+          FetchPartition wanted =
               requireNonNull(
-                  offsets.get(new TopicPartition(topic.topic(), partition.partitionIndex())));
-          screened.put(partition, screen(proxy.guard.topic(topic.topic()), partition, from));
+                  asked.get(new TopicPartition(topic.topic(), partition.partitionIndex())));
+          limit = Math.min(request.maxBytes(), bytes + wanted.partitionMaxBytes());
+          screened.put(
+              partition, screen(proxy.guard.topic(topic.topic()), partition, wanted.fetchOffset()));
         }
       }
     } finally {
@@ -150,9 +161,10 @@ final class Fetch {
         new ArrayList<>(requireNonNullElse(partition.abortedTransactions(), List.of()));
     List<Part> parts = new ArrayList<>();
     for (RecordBatch batch : FetchResponse.recordsOrFail(partition).batches()) {
-      if (bytes > MAX_BYTES) {
+      if (isFull(Batches.OVERHEAD_BYTES)) {
         break;
       }
+      bytes += Batches.OVERHEAD_BYTES;
       batch.ensureValid();
       Predicate<AbortedTransaction> itsOwn =
           each ->
@@ -166,6 +178,7 @@ final class Fetch {
               : screen(topic, partition.partitionIndex(), batch, from, policy);
       if (part.lastOffset >= Math.max(from, batch.baseOffset())) {
         parts.add(part);
+        advanced = true;
       }
       if (part.lastOffset < batch.lastOffset() || part.records.stream().anyMatch(Screened::stops)) {
         break;
@@ -180,8 +193,16 @@ final class Fetch {
       if (raw.offset() < from) {
         continue;
       }
+      if (isFull(raw.sizeInBytes())) {
+        return new Part(batch, records, raw.offset() - 1);
+      }
       bytes += raw.sizeInBytes();
-      Screened next = judge(topic, unpack(topic, partition, batch, raw), policy);
+      advanced = true;
+      ConsumerRecord<byte[], byte[]> record = unpack(topic, partition, batch, raw);
+      if (Probe.is(record)) {
+        continue;
+      }
+      Screened next = judge(topic, record, policy);
       if (next.denial == null && !fits(next.label, policy)) {
         return new Part(batch, records, raw.offset() - 1);
       }
@@ -193,10 +214,16 @@ final class Fetch {
     return new Part(batch, records, batch.lastOffset());
   }
 
+  /** As from a broker, an answer's first record comes whatever its size. */
+  private boolean isFull(int more) {
+    return advanced && bytes + more > limit;
+  }
+
   /** An answer ends early where one more label would make a forbidden combination. */
   private boolean fits(Label label, Policy policy) {
     if (!joined.covers(label)) {
-      if (!gate.self().under(policy).letsThrough(joined.join(label))) {
+      if (!gate.self().under(policy).letsThrough(joined.join(label))
+          || proxy.program.clash(joined.join(label)) != null) {
         return false;
       }
       joined = joined.join(label);
@@ -217,7 +244,7 @@ final class Fetch {
         Utils.toNullableArray(raw.key()),
         Utils.toNullableArray(raw.value()),
         new RecordHeaders(raw.headers()),
-        Optional.empty());
+        Optional.of(batch.partitionLeaderEpoch()));
   }
 
   private Screened judge(Topic topic, ConsumerRecord<byte[], byte[]> record, Policy policy) {
@@ -233,7 +260,12 @@ final class Fetch {
           stops);
     }
     Label label = topic.under(policy).onRead(own, record.key(), record.headers());
-    return new Screened(record, label, topic.tryScreen(gate, policy, label, record), false);
+    Denial denial = topic.tryScreen(gate, policy, label, record);
+    Label clash = denial == null ? proxy.program.clash(label) : null;
+    if (clash != null) {
+      denial = gate.tryScreen(clash, gate.self(), topic.qualified, LabelReader.reference(record));
+    }
+    return new Screened(record, label, denial, false);
   }
 
   /** Nothing after a blocked record is shown before that block is durable. */
@@ -260,17 +292,17 @@ final class Fetch {
       if (each.stops || outcome instanceof RefusedException) {
         report(each, outcome);
         if (i > 0) {
-          out.write(Batches.thinned(part.batch, kept, each.record.offset() - 1));
+          Batches.thin(part.batch, kept, each.record.offset() - 1, out);
         }
         return false;
       }
       if (outcome == null) {
-        zone.join(each.label, each.record.topic());
+        permitted.accept(each.record, each.label);
         kept.add(each.record);
         given.add(each.label);
       }
     }
-    out.write(Batches.thinned(part.batch, kept, part.lastOffset));
+    Batches.thin(part.batch, kept, part.lastOffset, out);
     return true;
   }
 

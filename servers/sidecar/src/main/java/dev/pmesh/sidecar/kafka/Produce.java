@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Peer;
 import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
@@ -53,11 +54,17 @@ final class Produce {
   /** A guess that is the same for a batch's retry, which brokers must get in the same pieces. */
   private static final long LABEL_BYTES = 64;
 
+  /** With less, a broker's crash would lose records that the program takes for stored. */
+  private static final short ALL_COPIES = -1;
+
   private final KafkaProxy proxy;
   private final Gate gate;
   private final ProduceRequestData request;
-  private final Map<String, Zone> zonesByToken = new HashMap<>();
+  private final Map<String, Writer> writersByToken = new HashMap<>();
   private final Map<TopicPartition, Lane> lanes = new LinkedHashMap<>();
+
+  /** The program or one of its requests, and the label of what it sends now. */
+  private record Writer(Peer peer, Zone zone) {}
 
   /** A partition's batch, in the pieces that are still to go, and the answer so far. */
   private static final class Lane {
@@ -126,8 +133,15 @@ final class Produce {
       for (Record record : piece) {
         append(topic, record, labelled);
       }
-      lane.pieces.add(labelled.build());
+      lane.pieces.add(Batches.packedIfOver(BATCH_BYTES, labelled.build()));
     }
+  }
+
+  private Writer writer(String token, Topic topic) {
+    Peer peer = proxy.program.peer(token);
+    Zone zone = Program.received(peer, topic.name);
+    zone.join(proxy.transactions.floor(request.transactionalId()), "an earlier transaction");
+    return new Writer(peer, zone);
   }
 
   private void append(Topic topic, Record record, MemoryRecordsBuilder to) {
@@ -138,16 +152,17 @@ final class Produce {
     }
     Header token = headers.lastHeader(Program.TOKEN);
     headers.remove(Program.TOKEN);
-    Zone zone =
-        zonesByToken.computeIfAbsent(
+    Writer writer =
+        writersByToken.computeIfAbsent(
             token == null || token.value() == null ? "" : new String(token.value(), UTF_8),
-            first -> Program.received(proxy.program.peer(first), topic.name));
+            first -> writer(first, topic));
+    Zone zone = writer.zone;
     Policy policy = gate.policy();
     Label label = zone.label();
     byte[] key = Utils.toNullableArray(record.key());
     Label checked = topic.under(policy).onWrite(label, key, headers);
     Denial.requireNone(topic.tryWrite(gate, policy, zone, checked));
-    proxy.transactions.wrote(request.transactionalId(), topic, label);
+    proxy.transactions.wrote(request.transactionalId(), writer.peer, topic, label);
     byte[] value = Utils.toNullableArray(record.value());
     LabelHeader.add(headers, key, value, topic, label, policy);
     to.append(record.timestamp(), key, value, headers.toArray());
@@ -158,11 +173,7 @@ final class Produce {
     for (ProduceRequestData round = nextPieces();
         !round.topicData().isEmpty();
         round = nextPieces()) {
-      if (request.acks() == 0) {
-        broker.tell(header, round);
-        lanes.values().forEach(lane -> lane.pieces.poll());
-        continue;
-      }
+
       for (TopicProduceResponse topic :
           ((ProduceResponseData) broker.ask(header, round)).responses()) {
         for (PartitionProduceResponse piece : topic.partitionResponses()) {
@@ -203,7 +214,7 @@ final class Produce {
     var round =
         new ProduceRequestData()
             .setTransactionalId(request.transactionalId())
-            .setAcks(request.acks())
+            .setAcks(ALL_COPIES)
             .setTimeoutMs(request.timeoutMs());
     round.topicData().addAll(topics.values());
     return round;

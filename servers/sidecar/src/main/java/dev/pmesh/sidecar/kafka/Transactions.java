@@ -7,68 +7,116 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
-import dev.pmesh.sidecar.program.Program;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A commit is a write: each record of its transaction must have the program's label by then. */
+/**
+ * A commit is a write: each record of its transaction must have the label that its writers have by
+ * then. Only the brokers say how a transaction has ended.
+ */
 final class Transactions {
   private static final Logger log = LoggerFactory.getLogger(Transactions.class);
 
-  private record Write(Topic topic, Label label) {}
+  /** The first version of EndTxn whose clients know TRANSACTION_ABORTABLE. */
+  private static final short KNOWS_ABORTABLE = 4;
+
+  private record Write(Peer writer, Topic topic, Label label) {}
+
+  private static final class Open {
+    final Set<Write> writes = ConcurrentHashMap.newKeySet();
+
+    /** What its records get, because the transaction before it failed for the lack of that. */
+    final Label floor;
+
+    volatile Label lacked = Label.PUBLIC;
+
+    Open(@Nullable Open before) {
+      this.floor = before == null ? Label.PUBLIC : before.lacked;
+    }
+  }
+
+  private final Gate gate;
 
   /** By transactional id. One that began under an earlier sidecar is missing, and cannot commit. */
-  private final Map<String, Set<Write>> open = new ConcurrentHashMap<>();
+  private final Map<String, Open> open = new ConcurrentHashMap<>();
+
+  Transactions(Gate gate) {
+    this.gate = gate;
+  }
 
   void started(InitProducerIdRequestData request, InitProducerIdResponseData response) {
     if (request.transactionalId() != null && response.errorCode() == Errors.NONE.code()) {
-      open.put(request.transactionalId(), ConcurrentHashMap.newKeySet());
+      open.compute(request.transactionalId(), (id, before) -> new Open(before));
     }
   }
 
-  void wrote(@Nullable String id, Topic topic, Label label) {
-    Set<Write> writes = id == null ? null : open.get(id);
-    if (writes != null) {
-      writes.add(new Write(topic, label));
+  Label floor(@Nullable String id) {
+    Open transaction = id == null ? null : open.get(id);
+    return transaction == null ? Label.PUBLIC : transaction.floor;
+  }
+
+  void wrote(@Nullable String id, Peer writer, Topic topic, Label label) {
+    Open transaction = id == null ? null : open.get(id);
+    if (transaction != null) {
+      transaction.writes.add(new Write(writer, topic, label));
     }
   }
 
-  /** After false, the program is to abort, and may make the transaction again. */
-  boolean mayEnd(EndTxnRequestData end, Peer program) {
-    Set<Write> writes = open.get(end.transactionalId());
-    if (end.committed() && (writes == null || !stand(writes, program))) {
-      return false;
-    }
-    // So a retry of this request passes as well: the first may have taken effect.
-    open.put(end.transactionalId(), ConcurrentHashMap.newKeySet());
-    return true;
-  }
-
-  private static boolean stand(Set<Write> writes, Peer program) {
-    Gate gate = program.gate();
-    try {
-      for (Write write : writes) {
-        Zone zone = Program.received(program, "commit");
-        Label checked = write.topic.under(gate.policy()).onCommit(zone.label());
-        Denial.requireNone(write.topic.tryWrite(gate, gate.policy(), zone, checked));
-        if (!write.label.covers(zone.label())) {
-          log.warn(
-              "A transaction must be made again: the program's label has risen since it wrote");
-          return false;
-        }
+  EndTxnResponseData end(RequestHeader header, EndTxnRequestData end, BrokerLine broker)
+      throws IOException {
+    Open transaction = open.get(end.transactionalId());
+    if (end.committed() && (transaction == null || !stands(transaction))) {
+      // This may be the repeat of a commit that took effect. If so, the brokers refuse to abort.
+      var aborted = (EndTxnResponseData) broker.ask(header, end.duplicate().setCommitted(false));
+      if (aborted.errorCode() == Errors.NONE.code()) {
+        Errors abortable =
+            header.apiVersion() >= KNOWS_ABORTABLE
+                ? Errors.TRANSACTION_ABORTABLE
+                : Errors.UNKNOWN_PRODUCER_ID;
+        return new EndTxnResponseData().setErrorCode(abortable.code());
       }
-      return true;
+      if (aborted.errorCode() != Errors.INVALID_TXN_STATE.code()) {
+        return aborted;
+      }
+    }
+    var answer = (EndTxnResponseData) broker.ask(header, end);
+    if (answer.errorCode() == Errors.NONE.code()) {
+      // A late answer must not wipe the writes of the next transaction.
+      open.compute(end.transactionalId(), (id, now) -> now == transaction ? new Open(now) : now);
+    }
+    return answer;
+  }
+
+  private boolean stands(Open transaction) {
+    Zone zone = gate.open(Label.PUBLIC, "commit", null);
+    try {
+      for (Write write : transaction.writes) {
+        Denial.requireNone(write.writer.receive(zone, "commit", () -> null));
+      }
+      Label label = zone.label();
+      for (Write write : transaction.writes) {
+        Label checked = write.topic.under(gate.policy()).onCommit(label);
+        Denial.requireNone(write.topic.tryWrite(gate, gate.policy(), zone, checked));
+      }
+      if (transaction.writes.stream().allMatch(write -> write.label.covers(label))) {
+        return true;
+      }
+      transaction.lacked = label;
+      log.warn("A transaction must be made again: the program's label has risen since it wrote");
     } catch (BlockedException blocked) {
       log.warn("A commit was {}", blocked.getMessage());
-      return false;
     }
+    return false;
   }
 }

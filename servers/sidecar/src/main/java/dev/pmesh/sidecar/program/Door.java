@@ -38,13 +38,17 @@ public final class Door implements Closeable {
 
   /** Listens on a port, or on a free one for 0. */
   public Door(int port, Owner owner, Service service) throws IOException {
+    this(loopback(port), owner, service);
+  }
+
+  public Door(InetSocketAddress address, Owner owner, Service service) throws IOException {
     this.owner = owner;
     this.service = service;
     try {
-      listener.bind(loopback(port), BACKLOG);
+      listener.bind(address, BACKLOG);
     } catch (IOException e) {
       listener.close();
-      throw new IOException("cannot listen on port " + port, e);
+      throw new IOException("cannot listen on port " + address.getPort(), e);
     }
     threads.execute(this::accept);
   }
@@ -81,7 +85,9 @@ public final class Door implements Closeable {
 
   private void serve(Socket socket) {
     try (socket) {
-      if (owner.has((InetSocketAddress) socket.getRemoteSocketAddress(), loopback(port()))) {
+      if (owner.has(
+          (InetSocketAddress) socket.getRemoteSocketAddress(),
+          (InetSocketAddress) socket.getLocalSocketAddress())) {
         service.serve(new Line(socket));
       } else {
         log.warn(

@@ -32,7 +32,7 @@ public final class Line {
     InetSocketAddress address = Door.loopback(port);
     Socket socket = new Socket(address.getAddress(), port);
     try {
-      owner.requireListening(address);
+      owner.requireReached(address, (InetSocketAddress) socket.getLocalSocketAddress());
       return new Line(socket);
     } catch (IOException e) {
       socket.close();

@@ -10,10 +10,14 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the program's sockets from any other on the machine. Stock clients get only an address, so
@@ -22,16 +26,24 @@ import java.util.stream.Stream;
 public final class Owner {
   private final Predicate<SocketFacts> owns;
 
-  private Owner(Predicate<SocketFacts> owns) {
+  private final Supplier<@Nullable String> run;
+  private final BooleanSupplier absent;
+
+  private Owner(
+      Supplier<@Nullable String> run, BooleanSupplier absent, Predicate<SocketFacts> owns) {
     Preconditions.checkState(
         Platform.isLinux() && Platform.is64Bit(), "a sidecar needs 64-bit Linux");
     this.owns = owns;
+    this.run = run;
+    this.absent = absent;
   }
 
-  /** A process and its descendants. */
+  /** A process and its descendants. If it is this one, they are taken to start from now on. */
   public static Owner process(ProcessHandle root) {
     AtomicReference<ProcessHandle> last = new AtomicReference<>(root);
     return new Owner(
+        () -> root.equals(ProcessHandle.current()) ? null : Proc.nameOf(root),
+        () -> false,
         socket -> {
           // Listing the descendants reads all of /proc.
           if (holds(requireNonNull(last.get()), socket)) {
@@ -48,7 +60,18 @@ public final class Owner {
 
   /** All processes of a user, for a container that cannot see those of its neighbour. */
   public static Owner user(int uid) {
-    return new Owner(socket -> socket.uid() == uid);
+    return new Owner(
+        () -> Proc.nameOf(uid), () -> Proc.runsNothing(uid), socket -> socket.uid() == uid);
+  }
+
+  /** The name by which a later sidecar knows the same program. Null if none can follow. */
+  @Nullable String run() {
+    return run.get();
+  }
+
+  /** Whether it is certain that no process of the program's is alive. */
+  boolean hasYetToStart() {
+    return absent.getAsBoolean();
   }
 
   /** Whether the remote end of a connection on loopback is the program's. */
@@ -56,10 +79,21 @@ public final class Owner {
     return SocketFacts.of(remote, local).filter(owns).isPresent();
   }
 
-  /** Fails unless the program listens there, and not a process that has taken its port. */
-  public void requireListening(InetSocketAddress address) throws ConnectException {
-    if (!has(address, Door.loopback(0))) {
-      throw new ConnectException("the program does not listen on port " + address.getPort());
+  /**
+   * Fails unless a connection that the sidecar has made leads to the program. One that nobody has
+   * accepted yet waits at one of the port's listeners, so all of those must be the program's.
+   */
+  public void requireReached(InetSocketAddress remote, InetSocketAddress local)
+      throws ConnectException {
+    if (has(remote, local)) {
+      return;
+    }
+    List<SocketFacts> listeners = SocketFacts.listeners(remote);
+    boolean ownsAll = !listeners.isEmpty() && listeners.stream().allMatch(owns);
+    // Asked last, as a stranger may have accepted it and closed its listener meanwhile.
+    if (!SocketFacts.of(remote, local).map(owns::test).orElse(ownsAll)) {
+      throw new ConnectException(
+          "another process than the program listens on port " + remote.getPort());
     }
   }
 

@@ -13,6 +13,7 @@ import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.link.PeerMarks;
+import java.io.Closeable;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -24,56 +25,28 @@ import org.slf4j.LoggerFactory;
  * The sidecar's rule. The program is a peer with no enforcer under its service's name: it gets only
  * what that service's purposes allow, and the roots keep the label of all that it has got.
  *
- * <p>They keep none for a stateless service. Its label is what this run has got, or with a
- * request's token, what that request has got and all that came with no token.
+ * <p>A stateless service's label is what this run has got, or with a request's token, what that
+ * request has got and all that came with no token.
  */
-public final class Program {
+public final class Program implements Closeable {
   /** The header in which a stateless program passes a request's token on. */
   public static final String TOKEN = "pmesh-token";
 
   private final Gate gate;
-  private final Held all = new Held();
-  private final Held withNoToken = new Held();
-  private final Peer.Memory whole = new View(all, withNoToken, all);
+  private final Intake intake;
+  private final Peer whole;
   private final Map<String, Peer> requests = new ConcurrentHashMap<>();
-
-  private static final class Held {
-    private volatile Label label = Label.PUBLIC;
-
-    void add(Label more) {
-      if (!label.covers(more)) {
-        synchronized (this) {
-          label = label.join(more);
-        }
-      }
-    }
-  }
-
-  /**
-   * A part of the program's work, which keeps what it gets in {@code own} and also sees {@code
-   * seen}.
-   */
-  private record View(Held all, Held own, Held seen) implements Peer.Memory {
-    @Override
-    public void add(Label label) {
-      all.add(label);
-      own.add(label);
-    }
-
-    @Override
-    public Label label() {
-      return own.label.join(seen.label);
-    }
-  }
 
   /** One request to the program. Its token stands for it until it is closed. */
   public final class Request implements AutoCloseable {
     private final @Nullable String token;
     private final Peer peer;
+    private final Intake.View view;
 
-    private Request(@Nullable String token, Peer peer) {
+    private Request(@Nullable String token, Intake.View view) {
       this.token = token;
-      this.peer = peer;
+      this.view = view;
+      this.peer = Peer.program(gate, view);
     }
 
     /** Null unless the service is stateless. */
@@ -85,10 +58,16 @@ public final class Program {
       return peer;
     }
 
+    /** The label of all that the program may use for it. Its answer will have at least that. */
+    public Label got() {
+      return view.label();
+    }
+
     @Override
     public void close() {
       if (token != null) {
         requests.remove(token);
+        view.end();
       }
     }
   }
@@ -98,7 +77,7 @@ public final class Program {
    *
    * @throws IllegalArgumentException if the policy gives that service no purposes
    */
-  public Program(Gate gate) {
+  public Program(Gate gate, Owner owner) {
     this.gate = gate;
     Policy policy = gate.policy();
     Destination service = gate.self().under(policy);
@@ -115,6 +94,21 @@ public final class Program {
                 service.name());
       }
     }
+    this.intake = new Intake(gate, pastOf(owner, policy));
+    this.whole = Peer.program(gate, intake.whole);
+  }
+
+  private @Nullable Past pastOf(Owner owner, Policy policy) {
+    String service = gate.self().name();
+    String run = owner.run();
+    if (run == null) {
+      return null;
+    }
+    Past past = new Past(gate.registry(), service, PeerMarks.SENT.key(policy, service) + " " + run);
+    if (gate.self().under(policy).stateless() && owner.hasYetToStart()) {
+      past.clear();
+    }
+    return past;
   }
 
   /** A restart does not end the copies that a source's new category has missed. Emptying does. */
@@ -136,7 +130,7 @@ public final class Program {
 
   /** The program as a whole. */
   public Peer peer() {
-    return Peer.program(gate, whole);
+    return whole;
   }
 
   /** The request that a token stands for, or else the program as a whole. */
@@ -147,12 +141,22 @@ public final class Program {
 
   public Request newRequest() {
     if (!gate.self().under(gate.lastPolicy()).stateless()) {
-      return new Request(null, peer());
+      return new Request(null, intake.whole);
     }
     String token = UUID.randomUUID().toString();
-    Peer peer = Peer.program(gate, new View(all, new Held(), withNoToken));
-    requests.put(token, peer);
-    return new Request(token, peer);
+    Request request = new Request(token, intake.newRequest());
+    requests.put(token, request.peer);
+    return request;
+  }
+
+  /** The forbidden combination that a delivery with no token would complete, if any. */
+  public @Nullable Label clash(Label label) {
+    return intake.clash(label);
+  }
+
+  @Override
+  public void close() {
+    intake.close();
   }
 
   /**

@@ -1,0 +1,197 @@
+package dev.pmesh.sidecar.program;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Subjects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the program has got, as a whole and for each request. A delivery is judged together with
+ * that, and no label ends before the data can: not with a request, and not with the sidecar.
+ */
+final class Intake implements AutoCloseable {
+  private static final int RENEWAL_SECONDS = 30;
+
+  private final Gate gate;
+  private final Target program;
+  private final @Nullable Past past;
+  private final Held all = new Held();
+  private final Held withNoToken = new Held();
+  private final ScheduledExecutorService renewals =
+      Executors.newSingleThreadScheduledExecutor(
+          new ThreadFactoryBuilder().setNameFormat("pmesh-sidecar-past").setDaemon(true).build());
+  private volatile boolean knowsThePast;
+
+  final View whole = new View(null);
+
+  private static final class Held {
+    /** Keeps two parts of a combination from passing side by side. Its holder may wait long. */
+    private final Object admitting = new Object();
+
+    private volatile Label label = Label.PUBLIC;
+
+    /** All that was cleared for delivery, as nobody's. */
+    private volatile Label admitted = Label.PUBLIC;
+
+    void add(Label more) {
+      if (!label.covers(more)) {
+        synchronized (this) {
+          label = label.join(more);
+        }
+      }
+    }
+
+    synchronized void admit(Label kind) {
+      admitted = admitted.join(kind);
+    }
+  }
+
+  /** One request's part of the program's work. Once that has ended, it stands for the whole. */
+  final class View implements Peer.Memory {
+    private volatile @Nullable Held request;
+
+    private View(@Nullable Held request) {
+      this.request = request;
+    }
+
+    void end() {
+      request = null;
+    }
+
+    private Held own() {
+      Held open = request;
+      return open == null ? withNoToken : open;
+    }
+
+    @Override
+    public @Nullable Denial admit(Zone zone, Label label) {
+      Held own = own();
+      try {
+        if (own.admitted.covers(kindOf(label))) {
+          return null;
+        }
+        synchronized (own.admitting) {
+          return admitNew(own, zone, label);
+        }
+      } catch (RefusedException e) {
+        return gate.refuse(e.reason());
+      }
+    }
+
+    @Override
+    public void add(Label label) {
+      all.add(label);
+      own().add(label);
+    }
+
+    @Override
+    public Label label() {
+      recall();
+      Held open = request;
+      return open == null ? all.label : open.label.join(withNoToken.label);
+    }
+  }
+
+  /** Takes null for a program that begins and ends with this sidecar. */
+  Intake(Gate gate, @Nullable Past past) {
+    this.gate = gate;
+    this.program = gate.self().asPeer();
+    this.past = past;
+    if (past != null) {
+      var unused =
+          renewals.scheduleWithFixedDelay(this::renew, 0, RENEWAL_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  View newRequest() {
+    return new View(new Held());
+  }
+
+  /** Each member's consent is checked with her own data, and not with what came before it. */
+  private static Label kindOf(Label label) {
+    return label.about(Subjects.NOBODY);
+  }
+
+  private void recall() {
+    if (past != null && !knowsThePast && isStateless()) {
+      Past.Entry earlier = past.read();
+      all.add(earlier.all());
+      all.admit(kindOf(earlier.all()));
+      withNoToken.add(earlier.withNoToken());
+      withNoToken.admit(kindOf(earlier.withNoToken()));
+      knowsThePast = true;
+    }
+  }
+
+  private @Nullable Denial admitNew(Held own, Zone zone, Label label) {
+    Label judged = gate.letsThrough(gate.policy(), label, program) ? clash(own, label) : label;
+    Denial denial = judged == null ? null : gate.trySend(zone, judged, program);
+    if (denial != null) {
+      return denial;
+    }
+    Label kind = kindOf(label);
+    if (past != null && (own == withNoToken || !all.admitted.covers(kind)) && isStateless()) {
+      past.raise(kind, own == withNoToken ? kind : Label.PUBLIC);
+    }
+    all.admit(kind);
+    own.admit(kind);
+    return null;
+  }
+
+  /** The roots keep the label of any other service anyway. */
+  private boolean isStateless() {
+    return gate.self().under(gate.lastPolicy()).stateless();
+  }
+
+  /** The forbidden combination that a delivery with no token would complete, if any. */
+  @Nullable Label clash(Label label) {
+    return clash(withNoToken, label);
+  }
+
+  private @Nullable Label clash(Held own, Label label) {
+    Label kind = kindOf(label);
+    if (own.admitted.covers(kind)) {
+      return null;
+    }
+    recall();
+    Destination service = gate.self().under(gate.policy());
+    Label held =
+        own.admitted.join(withNoToken.admitted).join(gate.heldBy(program)).join(gate.floor());
+    // What a tightening has forbidden by itself is no reason to withhold something else.
+    Label permitted =
+        Label.joinAll(
+            held.withoutSubjects().parts().stream()
+                .map(Intake::kindOf)
+                .filter(service::letsThrough)
+                .toList());
+    Label both = permitted.join(kind);
+    return permitted.covers(kind) || service.letsThrough(both) ? null : both;
+  }
+
+  /** Keeps the program's entry from being pushed out, and writes it again after a restore. */
+  private void renew() {
+    try {
+      recall();
+      if (past != null && isStateless() && !all.admitted.equals(Label.PUBLIC)) {
+        past.raise(all.admitted, withNoToken.admitted);
+      }
+    } catch (RefusedException leftToTheNextTime) {
+      // The roots are away.
+    }
+  }
+
+  @Override
+  public void close() {
+    renewals.shutdownNow();
+  }
+}

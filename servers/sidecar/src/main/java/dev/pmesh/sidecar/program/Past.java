@@ -1,0 +1,113 @@
+package dev.pmesh.sidecar.program;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Preconditions;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a running program has got, kept at the roots for its next sidecar.
+ *
+ * <p>Nobody tells the roots that a program has ended, so a service's programs share a fixed number
+ * of lists. Each has its newest entries first, and a sidecar keeps its own near the front.
+ */
+final class Past {
+  private static final byte FORMAT = 1;
+  private static final int LISTS = 256;
+  private static final int ENTRIES = 64;
+
+  /** Both labels leave out their members. */
+  record Entry(long program, Label all, Label withNoToken) {}
+
+  private final Registry registry;
+  private final long program;
+  private final String key;
+
+  /** Takes a name that no other run of the service's program has. */
+  Past(Registry registry, String service, String run) {
+    this.registry = registry;
+    this.program = Hashing.sha256().hashString(run, UTF_8).asLong();
+    this.key = "sidecars/runs/" + Math.floorMod(program, LISTS) + "/" + service;
+  }
+
+  Entry read() {
+    return ownIn(decode(registry.get(key).orElse(null)));
+  }
+
+  private Entry ownIn(List<Entry> entries) {
+    return entries.stream()
+        .filter(each -> each.program == program)
+        .findFirst()
+        .orElse(new Entry(program, Label.PUBLIC, Label.PUBLIC));
+  }
+
+  /** Returns once the roots have at least these labels. */
+  void raise(Label all, Label withNoToken) {
+    change(
+        old ->
+            new Entry(
+                program,
+                old.all.join(all.withoutSubjects()),
+                old.withNoToken.join(withNoToken.withoutSubjects())));
+  }
+
+  /** For a name that has passed to a new program. */
+  void clear() {
+    change(old -> ownIn(List.of()));
+  }
+
+  private void change(UnaryOperator<Entry> how) {
+    byte[] stored;
+    List<Entry> entries;
+    do {
+      stored = registry.get(key).orElse(null);
+      entries = decode(stored);
+      Entry own = how.apply(ownIn(entries));
+      if (entries.stream().limit(ENTRIES / 2).anyMatch(own::equals)) {
+        return;
+      }
+      entries.removeIf(each -> each.program == program);
+      entries.add(0, own);
+    } while (!registry.compareAndSet(key, stored, encode(entries)));
+  }
+
+  private static byte[] encode(List<Entry> entries) {
+    ByteArrayDataOutput out = ByteStreams.newDataOutput();
+    out.writeByte(FORMAT);
+    for (Entry entry : entries.subList(0, Math.min(entries.size(), ENTRIES))) {
+      out.writeLong(entry.program);
+      for (byte[] label : List.of(entry.all.encode(), entry.withNoToken.encode())) {
+        out.writeInt(label.length);
+        out.write(label);
+      }
+    }
+    return out.toByteArray();
+  }
+
+  private List<Entry> decode(byte @Nullable [] stored) {
+    List<Entry> entries = new ArrayList<>();
+    if (stored != null) {
+      ByteBuffer in = ByteBuffer.wrap(stored);
+      Preconditions.checkState(in.get() == FORMAT, "a later release has written %s", key);
+      while (in.hasRemaining()) {
+        entries.add(new Entry(in.getLong(), label(in), label(in)));
+      }
+    }
+    return entries;
+  }
+
+  private static Label label(ByteBuffer in) {
+    byte[] bytes = new byte[in.getInt()];
+    in.get(bytes);
+    return Label.decode(bytes);
+  }
+}
