@@ -21,9 +21,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -339,5 +341,54 @@ class FailedRecordTest extends KafkaScenario {
     until(() -> broker.committed(group("worker", events), events) == 2);
     assertThat(values(broker.readRaw(ads))).containsExactly("a");
     assertThat(broker.readRaw(dead)).isEmpty();
+  }
+
+  @Test
+  void aRetryComesInThePartitionOfItsRecord() {
+    events = broker.topic("events", 3);
+    String retry = broker.topic("retry", 3);
+    for (int partition = 0; partition < 3; partition++) {
+      emit(new ProducerRecord<>(events, partition, "key", "from " + partition));
+    }
+    closing(
+        consumer("worker", events)
+            .retries(retry, 1)
+            .deadLetters(broker.topic("dead", 1))
+            .start(
+                record -> {
+                  if (!record.topic().equals(retry)) {
+                    throw new IllegalStateException("again");
+                  }
+                  seen.add(record.value() + " in " + record.partition());
+                }));
+
+    until(() -> seen.size() == 3);
+    assertThat(seen).containsExactlyInAnyOrder("from 0 in 0", "from 1 in 1", "from 2 in 2");
+  }
+
+  @Test
+  void withKeyedStateARetryWaitsForItsPartitionToExist() {
+    List<String> errors = errors();
+    events = broker.topic("events", 2);
+    String retry = broker.topic("retry", 1);
+    var state =
+        closing(
+            kafka("worker")
+                .state(
+                    new TopicPartition(broker.changelog(1), 0), Serdes.String(), Serdes.String()));
+    emit(new ProducerRecord<>(events, 1, "key", "a"));
+    closing(
+        consumer("worker", events)
+            .retries(retry, 1)
+            .deadLetters(broker.topic("dead", 1))
+            .start(
+                record -> {
+                  seen.add(record.topic());
+                  state.put(record.key(), record.value());
+                  throw new IllegalStateException("again");
+                }));
+
+    until(() -> seen.contains(retry) || errors.toString().contains("as many partitions"));
+    assertThat(seen).containsOnly(events);
   }
 }

@@ -13,6 +13,7 @@ import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.sidecar.program.Program;
 import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
@@ -63,7 +64,10 @@ class EarlierCopiesTest extends Scenario {
             keys,
             Reflection.newProxy(ControlLink.class, control),
             Reflection.newProxy(AuditSink.class, control))) {
-      return policy.categories(Program.received(new Program(enforcer.gate()).peer(), "").label());
+      return policy.categories(
+          Program.received(
+                  new Program(enforcer.gate(), Owner.process(ProcessHandle.current())).peer(), "")
+              .label());
     }
   }
 }

@@ -41,6 +41,10 @@ class LastingLabelsTest extends Scenario {
                   self.answer(b'first')
                   if self.rfile.peek(1):
                       self.answer(body)
+              elif self.path == '/ads':
+                  with grpc.insecure_channel('ads', [('grpc.http_proxy', body.decode())]) as ads:
+                      call = ads.unary_unary('/test/One').future(b'all', metadata=[('pmesh-token', 'old')])
+                      self.answer(call.code().name.encode() if call.exception() else call.result())
               elif self.path == '/port':
                   self.answer(b'%d' % self.client_address[1])
               else:
@@ -61,7 +65,7 @@ class LastingLabelsTest extends Scenario {
   private MeshHttpClient client;
 
   private Rig.Running listen(int at) throws Exception {
-    return rig.python(Map.of(), "http.server, socket", SERVER, "" + at);
+    return rig.python(Map.of(), "grpc, http.server, socket", SERVER, "" + at);
   }
 
   @BeforeEach
@@ -90,18 +94,22 @@ class LastingLabelsTest extends Scenario {
     if (byUser) {
       owner = Owner.user((Integer) Files.getAttribute(Path.of("/proc/self"), "unix:uid"));
     }
-    startSidecar("job");
-    assertThat(post("open", "/", "rain")).isEqualTo("rain []");
-    startSidecar("job");
-    assertThat(post("open", "/", "rain")).isEqualTo("rain []");
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("told []");
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("told []");
     assertThat(post("faith", "/", "quaker")).isEqualTo("quaker [religion]");
 
-    startSidecar("job");
-    assertThat(post("open", "/", "rain")).isEqualTo("rain [religion]");
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("PERMISSION_DENIED []");
 
     startProgram();
-    startSidecar("job");
-    assertThat(post("open", "/", "rain")).isEqualTo("rain []");
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("told []");
+  }
+
+  /** Has the program call ads with a token that this sidecar has not made. */
+  private String tellAdsUnderANewSidecar() throws Exception {
+    startSidecar("scorer");
+    int ads = rig.serve(MeshGrpc.server(mesh.enforcer("ads"), Rig.ANY_PORT), request -> "told");
+    sidecar.proxy(0, Map.of(), Map.of("ads", List.of("127.0.0.1:" + ads)));
+    return post("open", "/ads", sidecar.environment().get("HTTP_PROXY"));
   }
 
   @Test

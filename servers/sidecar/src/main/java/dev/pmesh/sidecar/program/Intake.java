@@ -70,7 +70,7 @@ final class Intake implements AutoCloseable {
 
     private Held own() {
       Held open = request;
-      return open == null ? withNoToken : open;
+      return open == null || gate.hasOneLabel() ? withNoToken : open;
     }
 
     @Override
@@ -98,7 +98,7 @@ final class Intake implements AutoCloseable {
     public Label label() {
       recall();
       Held open = request;
-      return open == null ? all.label : open.label.join(withNoToken.label);
+      return open == null || gate.hasOneLabel() ? all.label : open.label.join(withNoToken.label);
     }
   }
 

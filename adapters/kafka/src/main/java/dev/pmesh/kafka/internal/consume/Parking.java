@@ -18,6 +18,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
@@ -113,7 +114,8 @@ public final class Parking implements AutoCloseable {
     ConsumerRecord<byte[], byte[]> raw = record.raw;
     try {
       send(
-          new ProducerRecord<>(topic, null, raw.key(), raw.value(), raw.headers()),
+          new ProducerRecord<>(
+              topic, partitionIn(topic, raw), raw.key(), raw.value(), raw.headers()),
           record,
           failure,
           failures,
@@ -127,6 +129,21 @@ public final class Parking implements AutoCloseable {
       }
       send(pointer(record, ""), record, failure, failures, withOffset);
     }
+  }
+
+  /** Keyed state goes by a partition's number, and the record's writer may have chosen any. */
+  private @Nullable Integer partitionIn(String topic, ConsumerRecord<byte[], byte[]> raw) {
+    if (!topic.equals(retryTopic)) {
+      return null;
+    }
+    if (raw.partition() < producer.client().partitionsFor(topic).size()) {
+      return raw.partition();
+    }
+    if (lanes.terms.expectsState()) {
+      throw new KafkaException(
+          "with keyed state, " + topic + " needs as many partitions as " + raw.topic());
+    }
+    return null;
   }
 
   /**
