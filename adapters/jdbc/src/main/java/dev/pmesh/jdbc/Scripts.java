@@ -31,6 +31,7 @@ final class Scripts {
           "fills.sql",
           "shapes.sql",
           "retyping.sql",
+          "layouts.sql",
           "effects.sql",
           "changes.sql",
           "printing.sql",
@@ -60,7 +61,7 @@ final class Scripts {
 
   private static final String CHANGED =
       "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel) OR pmesh.was_switched_off(rel)"
-          + " OR EXISTS (SELECT FROM pmesh.misfits(rel))";
+          + " OR pmesh.unexplained(rel) <> '{}' OR EXISTS (SELECT FROM pmesh.misfits(rel))";
 
   private static final String OPEN_TABLES = "SELECT pmesh.ajar()::oid";
 

@@ -133,7 +133,7 @@ CREATE OR REPLACE FUNCTION pmesh.these_rows(part oid) RETURNS text LANGUAGE sql 
   SELECT concat(part, '/', date_part('epoch', statement_timestamp()), '/',
     current_setting('pmesh.declaration', true), '/', current_setting('pmesh.guard', true)) $$;
 
--- After a row that was inserted past the guard. Gives the column in which to look it up, if any.
+-- Before a row is inserted past the guard. A setting then says whether rows are to be looked up.
 CREATE OR REPLACE FUNCTION pmesh.inserted(part regclass) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   col text := pmesh.expect_rows(pmesh.root(part));
@@ -143,7 +143,7 @@ BEGIN
     PERFORM set_config('pmesh.plain', pmesh.these_rows(part), true)
     FROM pmesh.tables WHERE rel = pmesh.root(part) AND open;
   END IF;
-  RETURN col;
+  RETURN CASE WHEN col IS NOT NULL THEN set_config('pmesh.looking', 'on', true) END;
 END $$;
 
 -- A session compiles this anew for each trigger, and goes through all such plans whenever any table
@@ -160,11 +160,15 @@ BEGIN
     unused := CASE WHEN TG_WHEN = 'BEFORE' THEN set_config(pmesh.moving(TG_RELID), OLD.pmesh_label, true)
       WHEN concat(current_setting('pmesh.guard', true)) NOT IN ('wide', 'untraced') THEN pmesh.keep_label(TG_RELID, OLD, NULL) END;
     RETURN OLD;
+  ELSIF TG_LEVEL = 'ROW' AND TG_OP = 'INSERT' AND TG_WHEN = 'AFTER' THEN
+    -- Only now does it have its generated columns, and what other triggers gave it.
+    unused := CASE WHEN current_setting('pmesh.looking', true) = 'on'
+      THEN pmesh.look_up(TG_RELID, pmesh.expect_rows(pmesh.root(TG_RELID)), NEW) END;
   ELSIF TG_LEVEL = 'ROW' THEN
     NEW.pmesh_label := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NEW.pmesh_label, OLD.pmesh_label, NEW.ctid);
     unused := CASE WHEN current_setting('pmesh.guard', true) IN ('wide', 'untraced') THEN NULL
-      WHEN TG_OP = 'INSERT' THEN pmesh.look_up(TG_RELID, pmesh.inserted(TG_RELID), NEW)
-      ELSE pmesh.keep_label(TG_RELID, OLD, NEW) END;
+      WHEN TG_OP = 'INSERT' THEN pmesh.inserted(TG_RELID)
+      ELSE concat(pmesh.keep_label(TG_RELID, OLD, NEW), pmesh.look_up_change(TG_RELID, OLD, NEW)) END;
   ELSE
     unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL) || set_config('pmesh.plain', '', true);
   END IF;
@@ -188,7 +192,7 @@ RETURNS TABLE (name text, events text, level text) LANGUAGE sql STABLE AS $$
   SELECT name, events, level FROM (VALUES
     ('pmesh_bypass', 'AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE', 'STATEMENT', 60),
     ('pmesh_bypass_new', 'BEFORE INSERT', 'ROW', 7),
-    ('pmesh_bypass_row', 'AFTER UPDATE OR DELETE', 'ROW', 25),
+    ('pmesh_bypass_row', 'AFTER INSERT OR UPDATE OR DELETE', 'ROW', 29),
     ('pmesh_bypass_move', 'BEFORE DELETE', 'ROW', 11)) wanted (name, events, level, type)
   WHERE (type <> 11 OR pg_partition_root(target) IS NOT NULL) AND NOT EXISTS (SELECT FROM pg_trigger
     WHERE tgrelid = target AND tgname = name::name AND tgtype = type AND NOT tgisinternal

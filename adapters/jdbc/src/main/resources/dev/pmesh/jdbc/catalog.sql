@@ -96,6 +96,7 @@ BEGIN
   END IF;
   PERFORM pmesh.owe_sweep(target) WHERE has_rows;
   PERFORM pmesh.mark_new_columns(target) WHERE has_rows;
+  PERFORM pmesh.mark_untraced(target, pmesh.unexplained(target, passport -> 'layout', '{}')) WHERE has_rows;
   RETURN has_rows;
 END $$;
 

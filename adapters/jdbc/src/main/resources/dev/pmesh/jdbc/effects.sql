@@ -53,11 +53,16 @@ BEGIN
     WHERE EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND confdeltype = 'c')
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'pmesh_cascade')
     UNION ALL SELECT 'column', col::oid FROM pmesh.unwired(target) col
+    WHERE CASE WHEN col > 0 THEN NOT pmesh.is_under_upkeep(target) END
+    UNION ALL SELECT 'copied wire', wire FROM unnest(parts) part, pmesh.wires(part) WHERE copied
+    UNION ALL SELECT 'passport', rel FROM pmesh.tables WHERE rel = target AND CASE
+      WHEN pmesh.passport(rel) - 'databases' <> pmesh.past(rel, names, columns) THEN NOT pmesh.is_under_upkeep(rel) END
     -- The argument of its trigger tells which attachment was seen.
     UNION ALL SELECT 'partition', inhrelid FROM pg_inherits i WHERE inhparent = ANY (parts)
       AND pmesh.is_plain_partition(inhrelid)
-      AND (pmesh.passport(inhrelid) - 'databases' IS DISTINCT FROM (
-          SELECT jsonb_build_object('names', names, 'columns', pmesh.changed(columns)) FROM pmesh.tables WHERE rel = target)
+      AND (CASE WHEN pmesh.passport(inhrelid) - 'databases' IS DISTINCT FROM (
+            SELECT pmesh.past(inhrelid, names, columns) FROM pmesh.tables WHERE rel = target)
+          THEN NOT pmesh.is_under_upkeep(inhrelid) END
         OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = inhrelid AND tgname = 'pmesh_bypass'
           AND encode(tgargs, 'escape') = i.xmin::text || '\000'))) found
   WHERE EXISTS (SELECT FROM pmesh.tables JOIN pg_attribute ON attrelid = rel AND attname = 'pmesh_label' WHERE rel = target);
@@ -92,6 +97,11 @@ BEGIN
       PERFORM pmesh.mute(misfit.id, true);
     ELSIF misfit.kind = 'column' THEN
       PERFORM pmesh.wire(target, misfit.id::int);
+    ELSIF misfit.kind = 'copied wire' THEN
+      PERFORM pmesh.quietly(format('DROP STATISTICS IF EXISTS %s.%I', stxnamespace::regnamespace, stxname))
+      FROM pg_statistic_ext WHERE oid = misfit.id;
+    ELSIF misfit.kind = 'passport' THEN
+      PERFORM pmesh.write_passport(rel, names, columns) FROM pmesh.tables WHERE rel = target;
     ELSIF misfit.kind = 'partition' THEN
       PERFORM pmesh.take_in(target, misfit.id);
     ELSE

@@ -79,16 +79,32 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   FROM pmesh.of_namesakes(keys, labels) found
   WHERE t.id = found.id AND NOT pmesh.covers(high_water, found.label) $$;
 
+-- Whether a guard would wait to comment on a table or to wire it, as behind CREATE INDEX CONCURRENTLY.
+-- It then leaves that to whoever next meets the table. Autovacuum, which has no user, gives way.
+CREATE OR REPLACE FUNCTION pmesh.is_under_upkeep(target regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN concat(current_setting('pmesh.guard', true)) <> '' AND EXISTS (
+    SELECT FROM pg_locks l WHERE relation = target AND mode = 'ShareUpdateExclusiveLock' AND pid <> pg_backend_pid()
+      AND EXISTS (SELECT FROM pg_stat_activity a WHERE a.pid = l.pid AND datname = current_database() AND usesysid IS NOT NULL));
+END $$;
+
+-- A partition has no layout there, as its table's migrations do not rewrite its comment.
+CREATE OR REPLACE FUNCTION pmesh.past(target regclass, names text[], columns jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN jsonb_build_object('names', names, 'columns', pmesh.changed(columns)) || CASE WHEN pmesh.root(target) = target
+    THEN jsonb_build_object('layout', pmesh.layout(pmesh.shape(target))) ELSE '{}' END;
+END $$;
+
 -- A comment on the label column has the table's past, so that every dump of it has that too.
 CREATE OR REPLACE FUNCTION pmesh.write_passport(target regclass, names text[], columns jsonb)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label') THEN
-    PERFORM pmesh.quietly(format('COMMENT ON COLUMN %s.pmesh_label IS %L', target, 'pmesh 1 ' || jsonb_build_object(
+  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label')
+    AND NOT pmesh.is_under_upkeep(target) THEN
+    PERFORM pmesh.quietly(format('COMMENT ON COLUMN %s.pmesh_label IS %L', target, 'pmesh 1 ' || (jsonb_build_object(
       'databases', ARRAY(SELECT name FROM pmesh.installation
-        UNION SELECT jsonb_array_elements_text(pmesh.passport(target) -> 'databases') ORDER BY 1),
-      'names', names,
-      'columns', pmesh.changed(columns))::text));
+        UNION SELECT jsonb_array_elements_text(pmesh.passport(target) -> 'databases') ORDER BY 1))
+      || pmesh.past(target, names, columns))::text));
   END IF;
 END $$;
 

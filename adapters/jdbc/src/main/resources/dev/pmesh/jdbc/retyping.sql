@@ -46,6 +46,14 @@ BEGIN
 END $$;
 ALTER TABLE pmesh.retypings ENABLE ALWAYS TRIGGER retyped;
 
+-- A relation's such objects. LIKE copies them into the new table's schema, where they would pass for the user's.
+CREATE OR REPLACE FUNCTION pmesh.wires(target regclass) RETURNS TABLE (wire oid, copied boolean)
+LANGUAGE plpgsql STABLE ROWS 1 AS $$
+BEGIN
+  RETURN QUERY SELECT oid, stxnamespace <> 'pmesh'::regnamespace FROM pg_statistic_ext
+  WHERE stxrelid = target AND strpos(stxexprs::text, ':consttype ' || 'pmesh.tripwire[]'::regtype::oid || ' ') > 0;
+END $$;
+
 -- The numbers of the columns that need such an object and have none.
 CREATE OR REPLACE FUNCTION pmesh.unwired(target regclass) RETURNS SETOF int LANGUAGE plpgsql STABLE ROWS 1 AS $$
 BEGIN

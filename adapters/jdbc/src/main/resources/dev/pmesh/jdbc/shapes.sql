@@ -197,11 +197,16 @@ CREATE TABLE IF NOT EXISTS pmesh.views (rel regclass PRIMARY KEY, names text[] N
 CREATE OR REPLACE FUNCTION pmesh.names_in(view regclass) RETURNS text[] LANGUAGE sql STABLE AS $$
   SELECT pmesh.name_of(view) || ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = view ORDER BY attnum) $$;
 
+CREATE OR REPLACE FUNCTION pmesh.is_from_dump(target regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_attribute, pmesh.last_shape(target) past
+    WHERE attrelid = target AND attnum = -1 AND (past ->> 'oid', past ->> 'born') <> (attrelid::text, xmin::text));
+END $$;
+
 -- Whether it has changed, or came from a dump, so that a later change could not be told.
 CREATE OR REPLACE FUNCTION pmesh.is_behind(target regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN pmesh.changed_unseen(target) OR pmesh.was_switched_off(target) OR EXISTS (SELECT FROM pg_attribute, pmesh.last_shape(target) past
-    WHERE attrelid = target AND attnum = -1 AND (past ->> 'oid', past ->> 'born') <> (attrelid::text, xmin::text));
+  RETURN pmesh.changed_unseen(target) OR pmesh.was_switched_off(target) OR pmesh.is_from_dump(target);
 END $$;
 
 -- Follows those of these tables that have changed, and notes new views. A guard calls it when it meets one.
@@ -214,6 +219,7 @@ DECLARE
   name text;
   target regclass;
   unwatched regclass[];
+  unexplained jsonb := '{}';
 BEGIN
   -- A further migration in the middle of this would be recorded as followed.
   FOREACH target IN ARRAY targets LOOP
@@ -225,6 +231,7 @@ BEGIN
       EXCEPTION WHEN undefined_table THEN
       END;
     END LOOP;
+    unexplained := unexplained || jsonb_strip_nulls(jsonb_build_object(target::oid, pmesh.unexplained(target)));
     PERFORM pmesh.fit(target);
     IF pmesh.was_switched_off(target) THEN
       unwatched := unwatched || target;
@@ -234,6 +241,7 @@ BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE dropped <> '{}' OR targets <> '{}';
   PERFORM pmesh.forget(dropped);
   PERFORM pmesh.follow(rel) FROM unnest(targets) rel WHERE pmesh.is_behind(rel);
+  PERFORM pmesh.mark_untraced(key::oid, ARRAY(SELECT jsonb_array_elements_text(value))) FROM jsonb_each(unexplained);
   PERFORM pmesh.cover_unwatched(rel) FROM unnest(unwatched) rel;
   DELETE FROM pmesh.views WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind = 'v');
   INSERT INTO pmesh.views

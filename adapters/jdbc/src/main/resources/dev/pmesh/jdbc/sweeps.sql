@@ -76,6 +76,21 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- The same for an update, if it gives the row to another member.
+CREATE OR REPLACE FUNCTION pmesh.look_up_change(part regclass, was anyelement, now anyelement) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+  col text;
+  differs boolean;
+BEGIN
+  SELECT attname INTO col FROM pmesh.tables JOIN pg_attribute ON (attrelid, attname) = (rel, member_column::name)
+  WHERE rel = pmesh.root(part);
+  IF FOUND THEN
+    EXECUTE format('SELECT concat(($1).%1$I) <> concat(($2).%1$I)', col) INTO differs USING was, now;
+  END IF;
+  RETURN CASE WHEN differs THEN pmesh.look_up(part, pmesh.expect_rows(pmesh.root(part)), now) END;
+END $$;
+
 -- Adds to the list. With columns for the tables, the keys are all that this edition has.
 CREATE OR REPLACE FUNCTION pmesh.list_erased(keys int8[], as_of int8, ids int[], cols text[]) RETURNS void
 LANGUAGE sql AS $$

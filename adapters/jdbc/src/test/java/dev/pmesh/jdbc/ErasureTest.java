@@ -99,6 +99,22 @@ class ErasureTest extends OnOwnDatabase {
     assertFails("55000", () -> site.ask("matcher", "SELECT id FROM t_hers"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO t_hers (body) VALUES ('%d')", "UPDATE t_hers SET body = '%d'"})
+  void aComputedColumnDoesNotBringHerBack(String write) throws SQLException {
+    create(
+        "CREATE TABLE t_hers (body text, id int GENERATED ALWAYS AS (body::int) STORED); INSERT INTO t_hers VALUES ('1')");
+    assertThat(site.ask("matcher", "SELECT id FROM t_hers").rows()).containsExactly("1");
+    erase("2");
+    site.admin(write.formatted(3));
+    assertThat(site.ask("matcher", "SELECT id FROM t_hers").rows()).contains("3");
+
+    site.admin(write.formatted(2));
+
+    assertFails("55000", () -> site.ask("matcher", "SELECT id FROM t_hers"));
+  }
+
   @Test
   void anOldClientsUpdateIsNoRestore() throws SQLException {
     unguarded(

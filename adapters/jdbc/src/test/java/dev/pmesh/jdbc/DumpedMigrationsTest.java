@@ -1,0 +1,117 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.expected.ExpectedFailure;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Migrations with no event triggers, and what comes between them and the first guard. */
+@Tag("postgres18")
+class DumpedMigrationsTest extends OnOwnDatabase {
+  private static final String LATER_COLUMNS_SHIFT =
+      "DROP town; RENAME creed TO town; ADD creed text";
+
+  @BeforeEach
+  void fill() throws SQLException {
+    site.create(
+        """
+        CREATE TABLE t_cards (id int PRIMARY KEY, city text, faith text, motto text GENERATED ALWAYS AS (faith) STORED);
+        SELECT pmesh.enrol('t_cards'); ALTER TABLE t_cards ADD town text, ADD creed text""");
+    site.mesh.apply(
+        Site.POLICY
+            + """
+              t_cards: []
+              t_cards.city: []
+              t_cards.town: []
+              t_cards.more: []
+              t_cards.faith: [religion]
+              t_cards.creed: [religion]
+            """);
+    site.write(
+        "INSERT INTO t_cards (id, city, faith, creed) VALUES (1, 'Oslo', 'quaker', 'quaker')");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, motto, ALTER motto DROP EXPRESSION",
+    "false, city, DROP city; RENAME faith TO city; ADD faith text",
+    "true, city, DROP city; RENAME faith TO city",
+    "true, city, DROP city; ADD city text; ALTER city TYPE text USING faith",
+    "false, more, ADD more text; ALTER more TYPE text USING faith",
+    "true, more, ADD more text; ALTER more TYPE text USING faith",
+    "true, town, " + LATER_COLUMNS_SHIFT
+  })
+  void aDumpDoesNotHideOne(boolean whole, String column, String migration) throws Exception {
+    migrateAndRestore(whole, migration);
+
+    assertFails("55000", () -> read(column));
+  }
+
+  @Test
+  void norOneThatLeavesAllColumnsInTheirPlaces() throws Exception {
+    migrateAndRestore(false, LATER_COLUMNS_SHIFT);
+
+    ExpectedFailure.of("table-dump-hides-shift", () -> assertFails("55000", () -> read("town")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatAGuardHasMetNeedsNoVouchAfterARestore(boolean whole) throws Exception {
+    unguarded("ALTER TABLE t_cards DROP motto, DROP town, ADD more text");
+    assertThat(read("city")).containsExactly("Oslo");
+
+    migrateAndRestore(whole, "ALTER city SET NOT NULL");
+
+    assertThat(read("city, more")).containsExactly("Oslo|null");
+  }
+
+  @Test
+  void aTableServesWhileAnIndexIsBuiltOnItsNewColumn() throws Exception {
+    unguarded("ALTER TABLE t_cards ADD more text");
+    try (Connection build = site.lock("LOCK t_cards IN SHARE UPDATE EXCLUSIVE MODE")) {
+      site.write("UPDATE t_cards SET more = 'x' WHERE id = 1");
+      assertThat(read("city, more")).containsExactly("Oslo|x");
+    }
+    site.create("SELECT");
+
+    migrateAndRestore(false, "ALTER more TYPE text USING faith");
+
+    assertFails("55000", () -> read("more"));
+    assertThat(read("city")).containsExactly("Oslo");
+  }
+
+  @Test
+  void tablesAndPartitionsThatAreMadeLikeAnEnrolledOneServe() throws SQLException {
+    site.create("CREATE TABLE t_events (id int) PARTITION BY LIST (id)");
+    site.create(
+        """
+        CREATE TABLE t_next (LIKE t_events INCLUDING ALL); CREATE TABLE t_plain (LIKE t_events INCLUDING ALL);
+        ALTER TABLE t_events ATTACH PARTITION t_next DEFAULT""");
+
+    for (String table : List.of("t_events", "t_plain")) {
+      site.write("INSERT INTO " + table + " VALUES (1)", "religion");
+      assertThat(site.ask("matcher", "TABLE " + table).rows()).containsExactly("1");
+      assertBlocked(() -> site.ask("ads", "TABLE " + table));
+    }
+  }
+
+  private void migrateAndRestore(boolean whole, String migration) throws Exception {
+    unguarded("ALTER TABLE t_cards " + migration.replace(";", "; ALTER TABLE t_cards"));
+    succeed(
+        manual(whole ? "Dump the database" : "Dump one table").replace("-t notes", "-t t_cards"));
+    succeed(manual(whole ? "Restore it" : "Restore that"));
+    site.create("SELECT");
+  }
+
+  private List<String> read(String columns) throws SQLException {
+    return site.ask("ads", "SELECT " + columns + " FROM t_cards").rows();
+  }
+}
