@@ -25,9 +25,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A servlet's response on its way out. It is held back until it is complete, flushed or a frame
- * long, and only a check lets any of it reach the container. A write that is denied throws the
- * {@link FlowException}, after the caller has been told.
+ * A servlet's response on its way out. It is held back until it is complete, flushed, or fills both
+ * a frame and its buffer, and only a check lets any of it reach the container. A write that is
+ * denied throws the {@link FlowException}, after the caller has been told.
  */
 final class Reply extends ServletOutputStream {
   private final HttpServletResponse container;
@@ -139,11 +139,12 @@ final class Reply extends ServletOutputStream {
     if (completes && !committed && held.size() == 0) {
       send(bytes, offset, length, true);
     }
+    int room = Math.max(Frame.MAX_PAYLOAD, container.getBufferSize());
     for (int done = 0; done < length && !closed; ) {
-      if (held.size() == Frame.MAX_PAYLOAD) {
+      if (held.size() >= room) {
         send(false);
       }
-      int count = Math.min(length - done, Frame.MAX_PAYLOAD - held.size());
+      int count = Math.min(length - done, room - held.size());
       touch();
       held.write(bytes, offset + done, count);
       done += count;
@@ -208,7 +209,15 @@ final class Reply extends ServletOutputStream {
   }
 
   private void send(boolean last) throws IOException {
-    send(held.array(), 0, held.size(), last);
+    int size = held.size();
+    int done = 0;
+    // Only a whole body goes in one piece of any length.
+    for (;
+        size - done > Frame.MAX_PAYLOAD && (committed || !last || size < declared());
+        done += Frame.MAX_PAYLOAD) {
+      send(held.array(), done, Frame.MAX_PAYLOAD, false);
+    }
+    send(held.array(), done, size - done, last);
   }
 
   private void send(byte[] bytes, int offset, int length, boolean last) throws IOException {
@@ -324,7 +333,10 @@ final class Reply extends ServletOutputStream {
     } else if (committed) {
       cut();
     } else {
-      abandon();
+      // The headers stay, as the container would leave them. The label covers them.
+      abandoned = true;
+      held.reset();
+      container.setContentLengthLong(-1);
       int status = errorPages.statusOf(failure);
       container.setStatus(status);
       if (!awaitErrorPage(status, failure.getMessage(), failure)) {

@@ -237,4 +237,29 @@ class AsWithoutTheFilterTest extends WebFixture {
           out.sendRedirect("/");
         });
   }
+
+  @Test
+  void aStatusThatIsSetWithinALargeBuffer() throws Exception {
+    String report = "x".repeat(200_000);
+    answers(
+        "409 [17]" + report,
+        (in, out) -> {
+          out.setBufferSize(1 << 20);
+          out.getOutputStream().print(report);
+          out.setStatus(409);
+          out.setHeader("Cursor", "17");
+        });
+  }
+
+  @Test
+  void aServletThatThrowsKeepsItsHeaders() throws Exception {
+    answers(
+        "500 [17]an error page",
+        (in, out) -> {
+          out.setHeader("Cursor", "17");
+          out.setContentLength(100);
+          out.getWriter().print("half");
+          throw new IllegalStateException("failed");
+        });
+  }
 }
