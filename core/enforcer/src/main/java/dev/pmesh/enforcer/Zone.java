@@ -348,6 +348,9 @@ public final class Zone {
 
   /** A zone that rises with this one and raises it, and whose tasks nobody waits for. */
   Zone detached() {
+    if (owner == NOBODY) {
+      return this;
+    }
     Zone same = followedBy(this::subZone);
     same.opened = true;
     same.owner = NOBODY;

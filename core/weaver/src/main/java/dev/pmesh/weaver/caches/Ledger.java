@@ -7,6 +7,7 @@ import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.runtime.Reflected;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class Ledger {
   private volatile Custody writer = Custody.NONE;
   private volatile int sweepAt = SLACK;
   private volatile boolean outgrown;
+  private boolean byIdentity;
 
   /**
    * @param label that of the newest value
@@ -75,6 +77,10 @@ public final class Ledger {
 
   private static Ledger ofEarlierEntries(Map<?, ?> cache) {
     Ledger ledger = new Ledger();
+    // Caffeine's and Guava's ways to say that keys are weak.
+    ledger.byIdentity =
+        Reflected.field(cache, "keyReferenceQueue") != null
+            || String.valueOf(Reflected.field(cache, "keyStrength")).equals("WEAK");
     ledger.outgrown = cache.size() > MAX_KEYS;
     cache.forEach((key, value) -> ledger.record(key, value, Label.PUBLIC, false));
     return ledger;
@@ -103,7 +109,7 @@ public final class Ledger {
     if (!outgrown) {
       int id = System.identityHashCode(value);
       entries.compute(
-          key.hashCode(),
+          hash(key),
           (hash, old) -> {
             Label ever = LABELS.intern(old == null ? label : old.ever.join(label));
             boolean labelledBefore =
@@ -117,6 +123,10 @@ public final class Ledger {
                 id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever);
           });
     }
+  }
+
+  private int hash(Object key) {
+    return byIdentity ? System.identityHashCode(key) : key.hashCode();
   }
 
   private void outgrow() {
@@ -133,7 +143,7 @@ public final class Ledger {
 
   /** The label of an entry. Without a value, that of all values under the key. */
   public Label labelOf(@Nullable Object key, @Nullable Object value) {
-    Entry entry = key == null || outgrown ? null : entries.get(key.hashCode());
+    Entry entry = key == null || outgrown ? null : entries.get(hash(key));
     if (entry == null) {
       return whole;
     }
@@ -177,7 +187,7 @@ public final class Ledger {
       // A key that is written meanwhile has a new record, which stays.
       Map<Integer, Entry> stale = new HashMap<>(entries);
       for (Object key : cache.keySet()) {
-        stale.remove(key.hashCode());
+        stale.remove(hash(key));
       }
       stale.forEach(
           (hash, old) -> entries.computeIfPresent(hash, (h, now) -> now == old ? null : now));

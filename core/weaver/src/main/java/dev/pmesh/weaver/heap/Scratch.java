@@ -1,5 +1,7 @@
 package dev.pmesh.weaver.heap;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.runtime.Members;
 import java.io.ByteArrayOutputStream;
@@ -49,6 +51,10 @@ final class Scratch {
         && (cell.beganEmpty || Actor.labelOfWrites(Custody.peekZone()) == null)) {
       cell.forgetContents();
     }
+  }
+
+  static int sizeOf(HashMap<?, ?> map) {
+    return Memory.LINKED.number(map, requireNonNull(SIZES.get(HashMap.class)));
   }
 
   /** It calls no method of the object, which may be a test's spy. */
