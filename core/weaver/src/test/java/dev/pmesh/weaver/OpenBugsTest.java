@@ -1,5 +1,6 @@
 package dev.pmesh.weaver;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -9,6 +10,8 @@ import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -103,5 +106,13 @@ class OpenBugsTest extends MeshFixture {
     request(() -> queue.add("weather"));
     boolean raised = raises(() -> assertThat(queue.poll()).isEqualTo("weather"));
     ExpectedFailure.of("K68", () -> assertThat(raised).isFalse());
+  }
+
+  @Test
+  void aValueInABufferOfNettys() throws Exception {
+    ByteBuf shared = Unpooled.directBuffer();
+    request(() -> shared.writeCharSequence(readReligion(), UTF_8));
+    boolean raised = raises(() -> assertThat(shared.toString(UTF_8)).isEqualTo(FAITH));
+    ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
   }
 }

@@ -80,7 +80,8 @@ public enum Author {
         || Arrays.stream(application.getDeclaredMethods())
             .anyMatch(method -> method.getName().equals("main"))) {
       throw new IllegalStateException(
-          ("%s is in a package that the agent takes for a library's, so what it stores would have no label. Add the line %s\\..* to a resource META-INF/pmesh/woven.txt")
+          ("%s is in a package that the agent takes for a library's, so what it stores would"
+                  + " have no label. Add the line %s\\..* to a resource META-INF/pmesh/woven.txt")
               .formatted(application.getName(), application.getPackageName()));
     }
   }

@@ -49,7 +49,9 @@ public final class ListingWeaving implements Weaving {
         Contents.gain(label, "a file's name");
       }
     } catch (IOException damaged) {
-      throw new UncheckedIOException(damaged);
+      if (!isForTheMesh()) {
+        throw new UncheckedIOException(damaged);
+      }
     }
   }
 

@@ -117,7 +117,7 @@ final class Cell extends WeakReference<Object> {
     long size =
         map instanceof ConcurrentHashMap<?, ?> shared
             ? shared.mappingCount()
-            : map instanceof HashMap<?, ?> plain ? Scratch.sizeOf(plain) : MAX_KEYS;
+            : map instanceof HashMap ? Scratch.sizeOfHashMap(map) : MAX_KEYS;
     mostEntries = (int) Math.min(MAX_KEYS, Math.max(mostEntries, size));
     return Math.min(MAX_KEYS, LEAST_KEYS + KEYS_FOR_EACH_ENTRY * mostEntries);
   }

@@ -53,7 +53,7 @@ final class Scratch {
     }
   }
 
-  static int sizeOf(HashMap<?, ?> map) {
+  static int sizeOfHashMap(Object map) {
     return Memory.LINKED.number(map, requireNonNull(SIZES.get(HashMap.class)));
   }
 

@@ -1,5 +1,7 @@
 package dev.pmesh.weaver.heap;
 
+import static java.lang.invoke.MethodHandles.publicLookup;
+import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +26,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Timestamp;
+import java.time.Instant;
 import java.util.AbstractMap;
 import java.util.Base64;
 import java.util.Collections;
@@ -39,6 +42,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.logging.Level;
@@ -52,6 +56,8 @@ import org.apache.commons.lang3.function.FailableFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.beans.factory.config.TypedStringValue;
+import org.springframework.boot.actuate.web.exchanges.HttpExchange;
+import org.springframework.boot.actuate.web.exchanges.InMemoryHttpExchangeRepository;
 import org.springframework.util.function.SingletonSupplier;
 
 /** Wrappers, builders and memoizers label what holds the data, and no name exempts a class. */
@@ -264,5 +270,30 @@ class HoldersTest extends PlacesFixture {
         () -> Collections.singletonList(new byte[1]),
         (rows, value) -> rows.get(0)[0] = (byte) value.charAt(0),
         rows -> rows.stream().map(String::new).toList());
+  }
+
+  /** Handles stand for Boot's filter and endpoint, whose calls have no barriers. */
+  @Test
+  void actuatorsHistories() throws Throwable {
+    var exchanges = new InMemoryHttpExchangeRepository();
+    var add = publicLookup().bind(exchanges, "add", methodType(void.class, HttpExchange.class));
+    var findAll = publicLookup().bind(exchanges, "findAll", methodType(List.class));
+    Consumer<String> record =
+        user ->
+            Failable.run(
+                () ->
+                    add.invoke(
+                        new HttpExchange(
+                            Instant.EPOCH,
+                            null,
+                            null,
+                            new HttpExchange.Principal(user),
+                            null,
+                            null)));
+    request(() -> record.accept("bob"));
+    assertDoesNotRaise(() -> Failable.run(() -> findAll.invoke()));
+    request(() -> record.accept(readReligion()));
+    assertDoesNotRaise(() -> record.accept("bob"));
+    assertRaises(() -> Failable.run(() -> findAll.invoke()));
   }
 }
