@@ -13,7 +13,8 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class ConsentPageTest extends InBrowser {
-  private static final String MEMBER = "<b>ada</b>";
+  private static final String MEMBER = "ada@example.com";
+  private static final String MARKUP = "<b>ada</b>";
 
   private static final String CONSENTING =
       LiveMesh.POLICY + "consent: {ads: opt_out}\nsubjects: {'warehouse_*': id}\n";
@@ -51,6 +52,11 @@ class ConsentPageTest extends InBrowser {
                     "ads",
                     "not allowed",
                     "gateway"));
+
+    one("#consent-form input").clear();
+    one("#consent-form input").sendKeys(MARKUP);
+    one("#consent-form button").click();
+    eventually(() -> assertThat(text("#member")).contains("Member " + MARKUP));
 
     String observing = CONSENTING.replace("ads: {kind", "ads: {observe: true, kind");
     applyApproved(observing);

@@ -59,7 +59,7 @@ record MemberReports(Consensus consensus, Credentials credentials) {
             });
     var cells = Directories.auditCells(ledger.view().directory());
     try (var audit = new AuditReader(credentials, () -> cells)) {
-      addHistory(report, audit, member);
+      addHistory(report, audit, policy.choices().spellings(member));
       if (query.getDestinations()) {
         addDestinations(report, new RollCall(consensus, credentials).flows(audit), policy, member);
       }
@@ -70,17 +70,22 @@ record MemberReports(Consensus consensus, Credentials credentials) {
   }
 
   /** A change that had to be tried again has several records. */
-  private static void addHistory(MemberReport.Builder report, AuditReader audit, long member) {
+  private static void addHistory(MemberReport.Builder report, AuditReader audit, long[] spellings) {
     Map<StampedChoice, AuditRecord> first = new LinkedHashMap<>();
-    Completeness answer =
-        audit.search(
-            Search.ALL
-                .kind(AuditEvent.Kind.CONSENT)
-                .destination(StampedChoices.destination(member)),
-            found -> {
-              first.putIfAbsent(StampedChoices.of(found.event()), found);
-              return true;
-            });
+    for (long member : spellings) {
+      Completeness answer =
+          audit.search(
+              Search.ALL
+                  .kind(AuditEvent.Kind.CONSENT)
+                  .destination(StampedChoices.destination(member)),
+              found -> {
+                first.putIfAbsent(StampedChoices.of(found.event()), found);
+                return true;
+              });
+      if (!answer.complete()) {
+        report.addGaps("the history is " + answer);
+      }
+    }
     first.entrySet().stream()
         .sorted(Map.Entry.comparingByKey(StampedChoices.ORDER))
         .forEach(
@@ -91,9 +96,6 @@ record MemberReports(Consensus consensus, Credentials credentials) {
                     .setMillis(step.getValue().time().toEpochMilli())
                     .setBy(step.getValue().event().source())
                     .setAuditId(step.getValue().id().toString()));
-    if (!answer.complete()) {
-      report.addGaps("the history is " + answer);
-    }
   }
 
   /** Counts name no member, so this follows all that has left the stores which may hold hers. */

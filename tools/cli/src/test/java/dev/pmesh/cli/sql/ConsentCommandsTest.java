@@ -87,6 +87,14 @@ class ConsentCommandsTest extends OnALocalCluster {
                         "1 in members",
                         "ads, for ads"));
 
+    pmesh(0, "consent", "withdraw", "0042", "ads");
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .untilAsserted(
+            () ->
+                assertThat(pmesh(0, "consent", "show", "42"))
+                    .contains("not allowed, by choice", "withdraw ads as 0042"));
+
     assertThat(pmesh(1, "consent", "erase", "02")).contains("some have the id 2", "erased: none");
     assertThat(pmesh(0, "consent", "erase", "2")).contains("Rows erased: 1 in members");
     assertThat(scan("app")).containsExactly(1, 3, 4);
