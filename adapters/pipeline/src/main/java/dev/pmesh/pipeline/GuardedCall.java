@@ -2,7 +2,6 @@ package dev.pmesh.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.guard.Deadline;
@@ -232,7 +231,7 @@ final class GuardedCall<T> {
       }
     }
     if (!reply.zone().label().covers(read)) {
-      reply.zone().join(read, Iterables.getLast(asker.trail()).origin());
+      reply.zone().join(read, "the members of its rows");
     }
   }
 }

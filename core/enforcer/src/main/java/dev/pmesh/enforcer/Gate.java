@@ -327,15 +327,23 @@ public final class Gate {
   }
 
   /**
-   * Keeps a ceiling in flight, under which a server is to keep a write. It is no flow, so nothing
-   * is counted or audited. It is refused unless the policy that allowed it is still the one held.
+   * Keeps a ceiling in flight, under which a server is to keep a write. It is no flow, so no
+   * verdict is counted or audited.
+   *
+   * @param basis the policy by which the caller worked the ceiling out
+   * @return null unless that version is still held, and allows the whole label, members included
    */
   @CheckReturnValue
-  public Transfer tryBeginUpTo(Policy checked, Label ceiling, Target target) {
-    return new Transfer(this, target)
-        .begin(
-            ceiling,
-            policy -> policy.version() == checked.version() ? null : refuse(Reason.STALE_POLICY));
+  public @Nullable Transfer tryBeginUpTo(Policy basis, Label ceiling, Target target) {
+    Transfer transfer = new Transfer(this, target).begin(ceiling, policy -> null);
+    Policy held = transfer.held().policy();
+    if (transfer.denial() == null
+        && held.version() == basis.version()
+        && allows(held, ceiling, target)) {
+      return transfer;
+    }
+    transfer.close();
+    return null;
   }
 
   /** Lets a whole label through, maybe only observed, and counts it as no transfer of its own. */

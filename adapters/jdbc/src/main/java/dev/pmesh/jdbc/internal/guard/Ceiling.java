@@ -70,7 +70,7 @@ final class Ceiling {
   /** What a write under some label must keep in flight, or null if this does not reach so high. */
   @Nullable Label inFlight(Label written) {
     if (needless) {
-      return allows(written) && table.check(least.join(written)) == Verdict.ALLOW ? written : null;
+      return table.check(least.join(written)) == Verdict.ALLOW ? written : null;
     }
     Label whole = most == null ? null : most.join(written);
     return whole != null && Whose.nobodys(policy, whole).equals(most) ? whole : null;

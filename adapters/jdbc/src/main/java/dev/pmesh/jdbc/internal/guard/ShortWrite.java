@@ -57,7 +57,7 @@ final class ShortWrite {
   /**
    * Null if the write must run in a transaction. It never waits.
    *
-   * @param label one that has been checked, and that the high-water label covers
+   * @param label one that the high-water label covers. It is checked here, as the write begins
    */
   static @Nullable ShortWrite begin(Readers readers, Database database, WritePlan plan, Label label)
       throws SQLException {
@@ -65,11 +65,11 @@ final class ShortWrite {
     Policy policy = gate.policy();
     Ceiling ceiling = plan.shortPlan().ceiling(gate, policy);
     Label inFlight = ceiling.inFlight(label);
-    if (inFlight == null) {
+    if (inFlight == null || !plan.whole().suitsOpenSink(policy, label)) {
       return null;
     }
     Transfer transfer = gate.tryBeginUpTo(policy, inFlight, plan.whole().store());
-    return transfer.denial() != null
+    return transfer == null
         ? null
         : new ShortWrite(readers, database, plan, label, transfer, ceiling);
   }

@@ -68,6 +68,7 @@ public final class Trip {
     if (values.size() != plan.analysis().parameterCount()
         || plan.analysis().readsClock()
         || (policy.consent().isUsed() && !plan.footprint().sources(policy).areSwept())
+        || ErasedRows.areAmong(policy, plan, List.of(parameters))
         || !parameters.namedTypes().isEmpty()
         || !plan.footprint().rangesHold(parameters, true)
         || !(plan.isBlind() || readers.allow(policy, plan.footprint().sources(policy).all()))) {
