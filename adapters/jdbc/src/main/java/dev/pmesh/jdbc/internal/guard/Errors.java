@@ -18,7 +18,15 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** A server's error may quote any row that it met, so it is a result under high-water labels. */
 record Errors(Session session, Plans plans) {
-  /** Connection, transaction state, rollback, resources, lock timeout and cancellation. */
+  /** How the source files of PL/pgSQL and the other procedural languages begin. */
+  private static final String PROCEDURAL = "pl";
+
+  /** The code under which an error that a function raised is labelled, whatever it says. */
+  private static final String RAISED = "P0001";
+
+  /**
+   * The server's own of connection, transaction state, rollback, resources, locks and cancellation.
+   */
   private static final List<String> ABOUT_NO_ROW = List.of("08", "25", "40", "53", "55P03", "57");
 
   /** A deadlock, a failure to serialize, and a lock that is not to be had. */
@@ -65,6 +73,10 @@ record Errors(Session session, Plans plans) {
     }
     SQLException shown = plan != null && isWrongGuess(state, plan) ? wrongGuess() : error;
     if (plan != null && session.needsNoZone(plan)) {
+      return shown;
+    }
+    if (isRaised(sent)) {
+      deliver(RAISED, plan, false);
       return shown;
     }
     if (ABOUT_NO_ROW.stream().anyMatch(state::startsWith)) {
@@ -153,7 +165,8 @@ record Errors(Session session, Plans plans) {
     boolean computed =
         (plan instanceof WritePlan write && write.updates() && write.table().computes())
             || (ripples != null && ripples.written().stream().anyMatch(t -> t.table().computes()));
-    boolean ofWholeRow = computed || OF_WHOLE_ROW.stream().anyMatch(state::startsWith);
+    boolean deferred = plan == null && state.equals(RAISED);
+    boolean ofWholeRow = computed || deferred || OF_WHOLE_ROW.stream().anyMatch(state::startsWith);
     for (Input table : ofWholeRow ? written : List.<Input>of()) {
       inputs.add(table);
       for (List<String> name :
@@ -175,6 +188,14 @@ record Errors(Session session, Plans plans) {
   private static SQLException wrongGuess() {
     UntraceableException cause = UntraceableException.unnestedFields("a whole row of a function");
     return new SQLException(cause.getMessage(), cause.sqlState());
+  }
+
+  /** Whether a user's function chose its code and its text, so that the code proves nothing. */
+  private static boolean isRaised(ServerErrorMessage sent) {
+    String where = sent.getWhere();
+    return where != null
+        && String.valueOf(sent.getFile()).startsWith(PROCEDURAL)
+        && !where.lines().findFirst().orElse("").contains(" pmesh.");
   }
 
   private static boolean isConflict(String state) {

@@ -215,9 +215,11 @@ final class Plans {
       Ripples ripples = new Ripples(this, access, analysis, footprint, effects);
       plan = new CompoundPlan(analysis, footprint, ripples, analysis.render(Rewrite.NONE));
     } else if (whole != null) {
-      Ripples ripples =
-          effects.isConfined() ? null : new Ripples(this, access, analysis, footprint, effects);
-      plan = new WritePlan(analysis, footprint, whole, target, effects.runsTriggers(), ripples);
+      Ripples ripples = new Ripples(this, access, analysis, footprint, effects);
+      Footprint triggered = effects.runsTriggers() ? ripples.footprint() : null;
+      plan =
+          new WritePlan(
+              analysis, footprint, whole, target, triggered, effects.isConfined() ? null : ripples);
     } else {
       plan = new ReadPlan(analysis, footprint);
     }

@@ -116,12 +116,17 @@ public record Tombstones(Table table) {
 
   /** What a read of the row under an alias carries besides its own label. */
   Sql beyond(String alias) {
-    return beyond(key(alias), "true");
+    return beyond("beyond", key(alias), "true");
+  }
+
+  /** The same for a write, which may have waited for a row that is newer than its snapshot. */
+  Sql beyondNow(String alias) {
+    return beyond("beyond_now", key(alias), "true");
   }
 
   /** The same for a range of one key, with an expression for whether a row has that. */
   Sql beyond(KeyRange single, String hasRow) {
-    return beyond(key(single), hasRow);
+    return beyond("beyond", key(single), hasRow);
   }
 
   /** Whether that is empty. In a table that has had a delete, it costs half as much to find out. */
@@ -133,9 +138,10 @@ public record Tombstones(Table table) {
         ")");
   }
 
-  private Sql beyond(List<Sql> key, String hasRow) {
+  private Sql beyond(String function, List<Sql> key, String hasRow) {
     return Sql.concat(
-        "CASE WHEN pmesh.never_deleted(%d) THEN '-' ELSE pmesh.beyond(%1$d, ".formatted(table.id()),
+        "CASE WHEN pmesh.never_deleted(%d) THEN '-' ELSE pmesh.%s(%1$d, "
+            .formatted(table.id(), function),
         place(key),
         ", " + hasRow + ") END");
   }

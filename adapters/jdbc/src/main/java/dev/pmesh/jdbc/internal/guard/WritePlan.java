@@ -43,7 +43,7 @@ final class WritePlan implements Plan {
   private final Footprint footprint;
   private final Input whole;
   private final int target;
-  private final boolean triggered;
+  private final @Nullable Footprint triggered;
   private final @Nullable Ripples ripples;
   private final List<Input> written;
   private final boolean rowLocal;
@@ -70,14 +70,14 @@ final class WritePlan implements Plan {
    *
    * @param whole all of the table that is written
    * @param target the input that is that table, or -1
-   * @param triggered whether it fires a trigger
+   * @param triggered its footprint with all that its triggers read, or null if it fires none
    */
   WritePlan(
       Analysis analysis,
       Footprint footprint,
       Input whole,
       int target,
-      boolean triggered,
+      @Nullable Footprint triggered,
       @Nullable Ripples ripples) {
     this.triggered = triggered;
     this.ripples = ripples;
@@ -176,7 +176,12 @@ final class WritePlan implements Plan {
   }
 
   boolean isTriggered() {
-    return triggered;
+    return triggered != null;
+  }
+
+  @Override
+  public Footprint reach() {
+    return triggered != null ? triggered : Plan.super.reach();
   }
 
   /** Whether the guard has more to do around each run of it. */
@@ -359,7 +364,9 @@ final class WritePlan implements Plan {
   Sql render(Rewrite source, UnaryOperator<Sql> set, Sql unchecked, UnaryOperator<Sql> returned) {
     // A trigger that has been replaced could skip the row, and with it the check in RETURNING.
     Sql incoming =
-        triggered ? Sql.concat("coalesce(" + footprint.check() + ", ", unchecked, ")") : unchecked;
+        isTriggered()
+            ? Sql.concat("coalesce(" + footprint.check() + ", ", unchecked, ")")
+            : unchecked;
     String own = write.alias() + "." + StoredLabel.COLUMN;
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : incoming;
     String join = analysis.kind() == Kind.INSERT ? "pmesh.upserted(" : "pmesh.joined(";
@@ -371,7 +378,7 @@ final class WritePlan implements Plan {
     Sql more = deletes() && inBulk ? tombstones.toBury(write.alias()) : Sql.of("");
     if (selfLabelled && !isBlind()) {
       // No probe follows, so this is all that a read of the row would find.
-      label = Sql.concat(label, " || ',' || ", tombstones.beyond(write.alias()));
+      label = Sql.concat(label, " || ',' || ", tombstones.beyondNow(write.alias()));
     }
     Sql result =
         returned.apply(Sql.concat("coalesce(" + footprint.check() + ", ", label, ")", more));
