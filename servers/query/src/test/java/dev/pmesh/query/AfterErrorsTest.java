@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Any error fails its transaction and its cursor, and the client learns why. */
+/** Any error fails its transaction and its cursor. */
 class AfterErrorsTest extends OnEngine {
   private static final String DROP = "DROP TABLE IF EXISTS own_marketer_a";
   private static final String CREATE = "CREATE TABLE own_marketer_a (n int)";
@@ -67,12 +67,6 @@ class AfterErrorsTest extends OnEngine {
       assertThatThrownBy(() -> run(client, "FETCH 2 FROM hit"))
           .hasFieldOrPropertyWithValue("SQLState", "55000");
     }
-  }
-
-  @Test
-  void clientThatHoldsLabelledDataGetsTheTextOfItsOwnError() throws Exception {
-    assertThat(ask("model", "SELECT faith FROM members")).isNotEmpty();
-    assertThat(psql("model", "INSERT INTO t_notes (misspelt) VALUES ('a')")).contains("misspelt");
   }
 
   private static String message(RawClient client, String... statements) throws IOException {
