@@ -224,7 +224,7 @@ public final class PostgresNode {
     }
   }
 
-  /** Whether a rewind to a primary should take less time than a copy of it. */
+  /** Whether a rewind to a primary should take less time than a copy, or no copy would fit. */
   public boolean rewindsSooner(String primary) throws SQLException {
     try (Connection server = other(primary).connect();
         Statement sql = server.createStatement();
@@ -232,7 +232,8 @@ public final class PostgresNode {
             sql.executeQuery(
                 "SELECT (SELECT sum(size) FROM pg_ls_waldir()), sum(pg_database_size(oid))"
                     + " FROM pg_database")) {
-      return bytes.next() && Rewinds.beatsACopy(bytes.getLong(1), bytes.getLong(2));
+      return bytes.next()
+          && Rewinds.beatsACopy(bytes.getLong(1), bytes.getLong(2), dir.toFile().getUsableSpace());
     }
   }
 

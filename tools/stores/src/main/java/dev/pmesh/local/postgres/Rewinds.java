@@ -20,8 +20,10 @@ final class Rewinds {
 
   private Rewinds() {}
 
-  static boolean beatsACopy(long logBytes, long dataBytes) {
-    return logBytes <= Math.max(SHORT_LOG_BYTES, dataBytes / PASSES);
+  /** A copy is made beside the old data, and log goes on arriving meanwhile. */
+  static boolean beatsACopy(long logBytes, long dataBytes, long freeBytes) {
+    return freeBytes < dataBytes + logBytes
+        || logBytes <= Math.max(SHORT_LOG_BYTES, dataBytes / PASSES);
   }
 
   /** Whether rewound data lacks a file of its log, which the primary had removed by then. */

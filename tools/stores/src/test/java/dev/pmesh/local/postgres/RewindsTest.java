@@ -9,13 +9,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RewindsTest {
+  private static final long ROOM = Long.MAX_VALUE;
   private static final long MB = 1 << 20;
 
   @Test
   void aLongLogIsRewoundOnlyUnderMuchMoreData() {
-    assertThat(Rewinds.beatsACopy(100 * MB, 30 * MB)).isTrue();
-    assertThat(Rewinds.beatsACopy(3000 * MB, 2000 * MB)).isFalse();
-    assertThat(Rewinds.beatsACopy(3000 * MB, 100_000 * MB)).isTrue();
+    assertThat(Rewinds.beatsACopy(100 * MB, 30 * MB, ROOM)).isTrue();
+    assertThat(Rewinds.beatsACopy(3000 * MB, 2000 * MB, ROOM)).isFalse();
+    assertThat(Rewinds.beatsACopy(3000 * MB, 100_000 * MB, ROOM)).isTrue();
+  }
+
+  @Test
+  void orWhereACopyWouldNotFit() {
+    assertThat(Rewinds.beatsACopy(3000 * MB, 2000 * MB, 1500 * MB)).isTrue();
   }
 
   @Test
