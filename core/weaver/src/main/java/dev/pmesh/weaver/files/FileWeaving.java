@@ -5,6 +5,7 @@ import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
@@ -72,6 +73,11 @@ public final class FileWeaving implements Weaving {
     weaver.advise("sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implWrite"), Async.class);
     weaver.advise(
         "sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implRead"), AsyncReadOn.class);
+    // A write may come before the channel's thread makes the read.
+    weaver.advise(
+        "sun.nio.ch.AsynchronousFileChannelImpl",
+        named("end").and(takesArguments(0)),
+        AsyncReadOver.class);
     weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
     // A connection's thread must not gain a label by reading its certificate.
     weaver.advise("dev.pmesh.protocol.tls.KeyMaterial", named("read"), OwnFiles.class);
@@ -164,6 +170,18 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("fdObj") FileDescriptor descriptor) throws IOException {
       Read.from(descriptor, null);
+    }
+  }
+
+  static final class AsyncReadOver {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("fdObj") FileDescriptor descriptor) {
+      try {
+        Read.from(descriptor, null);
+      } catch (IOException damagedMeanwhile) {
+        // To throw here would leave the channel locked and its reader waiting.
+        Contents.gain(requireNonNull(Exits.lastGate()).everHeld());
+      }
     }
   }
 
