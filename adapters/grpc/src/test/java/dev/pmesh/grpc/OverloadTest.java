@@ -2,11 +2,13 @@ package dev.pmesh.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,5 +136,17 @@ class OverloadTest {
     offer(10, 5);
     offer(0.5, 10);
     assertThat(offer(0.5, 10).refused[0]).isZero();
+  }
+
+  @Test
+  void aBurstOfCallsThatWaitWellWithinTheirDeadline() {
+    now = 60 * SECOND;
+    long admitted =
+        IntStream.range(0, 700)
+            .filter(call -> room.tryEnter(kinds[0], 30 * SECOND, now + call * MILLI / 10) != null)
+            .count();
+    assertThat(admitted).isGreaterThanOrEqualTo(256);
+    ExpectedFailure.of(
+        "admission-refuses-harmless-burst", () -> assertThat(admitted).isEqualTo(700));
   }
 }

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import org.junit.jupiter.api.AfterEach;
@@ -115,5 +116,23 @@ class PeerLabelsTest {
 
   private Label heldBy(String peer) {
     return reader.heldBy(reader.target(peer).asPeer());
+  }
+
+  @Test
+  void aPeerThatWasStatelessWhenItWasSentAFaith() {
+    send(religion, "model");
+    mesh.apply(POLICY.replace(", stateless: true", ""));
+    Label held = heldBy("model");
+    ExpectedFailure.of("peer-marks-start-empty", () -> assertThat(held).isNotEqualTo(Label.PUBLIC));
+  }
+
+  @Test
+  void twoEntriesThatLeadToOneServer() {
+    String entry = "  \"net:%s:6379\": {kind: sink, purposes: [matchmaking]}\n";
+    mesh.apply(POLICY + entry.formatted("localhost") + entry.formatted("127.0.0.1"));
+    send(religion, "net:localhost:6379");
+    assertThat(heldBy("net:localhost:6379")).isEqualTo(religion);
+    Label held = heldBy("net:127.0.0.1:6379");
+    ExpectedFailure.of("two-entries-one-peer", () -> assertThat(held).isEqualTo(religion));
   }
 }

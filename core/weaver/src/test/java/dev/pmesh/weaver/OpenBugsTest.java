@@ -115,4 +115,23 @@ class OpenBugsTest extends MeshFixture {
     boolean raised = raises(() -> assertThat(shared.toString(UTF_8)).isEqualTo(FAITH));
     ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
   }
+
+  @Test
+  void theLengthOfAQueue() throws Exception {
+    Queue<String> queue = new ConcurrentLinkedQueue<>();
+    request(() -> queue.add(readReligion()));
+    boolean raised = raises(() -> assertThat(queue.size()).isOne());
+    ExpectedFailure.of("queue-count-unlabelled", () -> assertThat(raised).isTrue());
+  }
+
+  /** A buffer stands for the library's own state, which has no barriers. */
+  @Test
+  void aFutureThatALibraryCompletesInNoZone() throws Exception {
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    ByteBuf ofTheLibrary = Unpooled.directBuffer();
+    request(() -> ofTheLibrary.writeCharSequence(readReligion(), UTF_8));
+    onForeignThread(() -> reply.complete(ofTheLibrary.toString(UTF_8)));
+    boolean raised = raises(() -> assertThat(reply.join()).isEqualTo(FAITH));
+    ExpectedFailure.of("library-future-unlabelled", () -> assertThat(raised).isTrue());
+  }
 }

@@ -14,6 +14,8 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
 import com.google.common.net.InetAddresses;
+import com.sun.jna.Function;
+import com.sun.jna.NativeLibrary;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
@@ -108,5 +110,22 @@ class OpenBugsTest {
               () -> app.inPublic(() -> after.connect(ads.getLocalSocketAddress()).get()));
       ExpectedFailure.of("K63", () -> assertThat(refusal).isNull());
     }
+  }
+
+  @Test
+  void aFileThatIsNamedAsALibraryIs() throws Exception {
+    Path export = dir.resolve("listed.jar");
+    app.withFaith(() -> Files.writeString(export, FAITH));
+    Label read = app.labelAfter(() -> assertThat(Files.readString(export)).isEqualTo(FAITH));
+    ExpectedFailure.of(
+        "file-without-attributes", () -> assertThat(read).isNotEqualTo(Label.PUBLIC));
+  }
+
+  @Test
+  void aWriteByNativeCode() throws Exception {
+    Path unlisted = dir.resolve(FAITH);
+    Function mkdir = NativeLibrary.getInstance("c").getFunction("mkdir");
+    app.withFaith(() -> mkdir.invokeInt(new Object[] {unlisted.toString(), 0700}));
+    ExpectedFailure.of("native-writes-unchecked", () -> assertThat(unlisted).doesNotExist());
   }
 }
