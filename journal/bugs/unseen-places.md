@@ -20,6 +20,8 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | An argument that a call writes to before it throws | A call's loans are in a variable that the method's handlers and its end settle too. A handler for each call would have needed a frame that suits all the handlers around it |
 | A scope that a constructor opens | Constructors have their variables tracked, with one handler on each side of `super()`. Such a class's final fields get barriers |
 | Any serialisable method reference | It is made twice. One has a bridge and runs, and the other is serialised. The earlier guess, that it can have no bridge, took the two for one object |
+| A method that is too large | Each run raises the process's floor to all that it has held (`OversizedTest`). That blocks a mixed service's public work, until the method is split or exempt |
+| Kafka's caches, Netty's maps, and Vert.x's JSON and shared data | They are listed as a framework's objects (`HoldersTest`) |
 
 ## Left, and why
 
@@ -30,8 +32,8 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | Its write to a passed array on its own thread, or in a `super()` that throws. A read that races with the call | The comparison comes when the call ends, and the JVM allows no handler around `super()`. To stamp before the call would label every shared array that a framework only reads |
 | A client's pooled objects, such as Netty's buffers | A stamp would pass to the object's next user |
 | Native code and memory | No bytecode touches them |
-| A variable behind an interface or several classes | A method is woven before its callees are known. To track all variables of all methods would put a call at each load and store |
+| A variable whose scope is opened and closed behind an interface | A method is woven before its callees are known. To track all variables of all methods would put a call at each load and store |
 | A write that did not happen | No code runs, so no barrier can. To label all that a branch could have written takes an analysis of the whole program |
-| A method that is running at a late attach, or is too large | The JVM does not take new code for them |
+| A method that is running at a late attach | The JVM does not take new code for it |
 
 A service with `one_label` has none of these gaps, and a `Sealed` value is safe in each.

@@ -112,8 +112,12 @@ final class Actor {
    * It is asked at each read, so a change of the exemptions holds at once for what is in memory.
    */
   private static @Nullable Policy policy() {
-    Zone zone = Custody.peekZone();
-    Gate gate = zone == null ? newest : zone.gate();
+    Gate gate = gate();
     return gate == null ? null : gate.lastPolicy();
+  }
+
+  static @Nullable Gate gate() {
+    Zone zone = Custody.peekZone();
+    return zone == null ? newest : zone.gate();
   }
 }

@@ -1,9 +1,8 @@
 package dev.pmesh.weaver.heap;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.MethodTooLargeException;
@@ -19,7 +18,8 @@ final class ClassWeaver {
   /** Null if the class is to stay as it is. */
   static byte @Nullable [] weave(byte[] file, ClassLoader loader, @Nullable Class<?> loaded)
       throws AnalyzerException {
-    Set<String> tooLarge = new HashSet<>();
+    // A method is listed a second time if it has no room even for a BlindRun.
+    List<String> tooLarge = new ArrayList<>();
     while (true) {
       ClassNode type = Code.parse(file, ClassReader.EXPAND_FRAMES);
       // The flight recorder has the JVM keep the woven form of an event's class as its original.
@@ -37,19 +37,25 @@ final class ClassWeaver {
       try {
         return Code.write(type);
       } catch (MethodTooLargeException e) {
-        if (!tooLarge.add(e.getMethodName() + e.getDescriptor())) {
+        String method = e.getMethodName() + e.getDescriptor();
+        int tries = Collections.frequency(tooLarge, method);
+        if (tries > 1) {
           throw e;
         }
+        tooLarge.add(method);
         LoggerFactory.getLogger(ClassWeaver.class)
             .warn(
-                "{}.{} is too large for the heap's barriers, so what it stores has no label. Split it.",
+                "{}.{} is too large for the heap's barriers, so {}. Split it.",
                 type.name.replace('/', '.'),
-                e.getMethodName());
+                e.getMethodName(),
+                tries == 0
+                    ? "each run gives all work the label of all that the process has held"
+                    : "what it stores has no label");
       }
     }
   }
 
-  private static void weave(ClassNode type, ClassLoader loader, Set<String> tooLarge)
+  private static void weave(ClassNode type, ClassLoader loader, List<String> tooLarge)
       throws AnalyzerException {
     List<Body> constructors = new ArrayList<>();
     boolean stampsItself =
@@ -59,10 +65,15 @@ final class ClassWeaver {
             .filter(method -> method.name.equals(Code.CONSTRUCTOR))
             .anyMatch(method -> VariableWeaver.isNeededBy(method, loader));
     for (MethodNode method : type.methods) {
-      if (method.instructions.size() == 0 || tooLarge.contains(method.name + method.desc)) {
+      int tries = Collections.frequency(tooLarge, method.name + method.desc);
+      if (method.instructions.size() == 0 || tries > 1) {
         continue;
       }
       Body body = new Body(type, method, loader);
+      if (tries == 1) {
+        BlindRun.weave(body);
+        continue;
+      }
       VariableWeaver.weave(body);
       if (body.isConstructor()) {
         constructors.add(body);

@@ -298,4 +298,11 @@ final class Dispatch extends Hooks implements Memory {
   protected boolean isAMemoizer(Object supplier) {
     return Backing.of(supplier.getClass()).isCache;
   }
+
+  @Override
+  protected Runnable onEnterBlindly(int site) {
+    BlindRun method = (BlindRun) Site.numbered(site);
+    method.run();
+    return method;
+  }
 }

@@ -459,4 +459,9 @@ public abstract class Hooks extends SlowPaths {
         ? bridged
         : plain;
   }
+
+  @OutOfLine
+  public static @Nullable Object enterBlindly(int site) {
+    return on ? slow.onEnterBlindly(site) : null;
+  }
 }

@@ -39,7 +39,7 @@ enum Role {
 
   /** It keeps what it is given, though its package is plumbing. */
   HOLDER(
-      "java.(lang|net|time|util).[\\w./$]*Builder",
+      "java.(lang|net|time|util).(?!Thread)[\\w./$]*Builder",
       "java.net.DatagramPacket",
       "java.sql.(Date|Time|Timestamp)",
       "javax.sql.rowset.serial.\\w+",

@@ -99,4 +99,6 @@ abstract class SlowPaths extends PlainObjects {
   protected abstract void onReadEldest(Object map, Map.Entry<?, ?> eldest);
 
   protected abstract boolean isAMemoizer(Object supplier);
+
+  protected abstract Runnable onEnterBlindly(int site);
 }

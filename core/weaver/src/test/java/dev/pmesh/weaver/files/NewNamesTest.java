@@ -191,4 +191,16 @@ class NewNamesTest {
       }
     }
   }
+
+  @Test
+  void aWriteByTheRealPathOfAListedSymbolicLink() throws Exception {
+    Path volume = Files.createDirectory(dir.resolve("matches-volume"));
+    assertThat(passes(() -> app.withFaith(() -> Files.writeString(volume.resolve("first"), ""))))
+        .isTrue();
+    Files.delete(volume.resolve("first"));
+    Files.createSymbolicLink(dir.resolve("ads"), volume);
+    assertThat(
+            passes(() -> app.withFaith(() -> Files.writeString(volume.resolve("second"), FAITH))))
+        .isFalse();
+  }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Suppliers;
 import dev.pmesh.weaver.authors.Author;
+import io.netty.util.collection.IntObjectHashMap;
 import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.Flushable;
@@ -53,6 +54,7 @@ import javax.xml.stream.XMLOutputFactory;
 import oracle.tidewell.Horoscopes;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.function.FailableFunction;
+import org.apache.kafka.common.cache.LRUCache;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.beans.factory.config.TypedStringValue;
@@ -295,5 +297,15 @@ class HoldersTest extends PlacesFixture {
     request(() -> record.accept(readReligion()));
     assertDoesNotRaise(() -> record.accept("bob"));
     assertRaises(() -> Failable.run(() -> findAll.invoke()));
+  }
+
+  @Test
+  void aCollectionThatAClientsLibraryOffers() throws Exception {
+    assertCarries(
+        () -> new LRUCache<String, String>(4),
+        (all, value) -> all.put("ann", value),
+        all -> all.get("ann"));
+    assertCarries(
+        IntObjectHashMap<String>::new, (all, value) -> all.put(7, value), all -> all.get(7));
   }
 }

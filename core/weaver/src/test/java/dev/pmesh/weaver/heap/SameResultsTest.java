@@ -68,13 +68,12 @@ class SameResultsTest extends MeshFixture {
     assertDoesNotRaise(() -> assertThat(large.get(-1)).isEqualTo("tea"));
   }
 
-  /** Its hash code goes round in a circle, as that of two entities which name each other does. */
+  /** It cannot give a hash code, as a lazy proxy outside its session cannot. */
   private static final class Entity {
-    Entity partner = this;
 
     @Override
     public int hashCode() {
-      return partner.hashCode();
+      throw new IllegalStateException("no session");
     }
 
     @Override
