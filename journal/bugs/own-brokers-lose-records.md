@@ -10,4 +10,6 @@
 
 **Cost.** A producer that chose `acks=1` must drop that, and then waits for the copies.
 
+**Still open.** Unmodified brokers acknowledge before their disks have a record, unless a topic has `flush.messages=1`. The adapter could refuse every other topic. That would stop each send on a cluster with Kafka's defaults, also for a service that only observes, and it has not been built. Kafka's `StockBrokersTest` shows this part.
+
 **Test.** `SettingsTest.anAcknowledgementThatACrashCouldUndoIsRefused`.

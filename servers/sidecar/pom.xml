@@ -61,5 +61,10 @@
       <version>${kafka.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-expected</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

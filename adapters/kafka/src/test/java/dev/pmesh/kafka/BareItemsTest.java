@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.internal.carry.Turn;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.internal.call.Attempt;
 import java.util.ArrayList;
 import java.util.List;
@@ -316,5 +317,12 @@ class BareItemsTest extends TasksScenario {
                   seen.add(replies.take());
                 }));
     awaitCommitted(1);
+  }
+
+  @Test
+  void aListOfRecentItemsHoldsItsInputs() {
+    Attempt call = callThat(() -> queue.add("kept only to be looked at"));
+    assertThat(queue).hasSize(1);
+    ExpectedFailure.of("kafka-input-held", () -> assertThat(call.isConfirmed()).isTrue());
   }
 }

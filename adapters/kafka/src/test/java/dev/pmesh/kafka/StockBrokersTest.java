@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.local.kafka.StockKafka;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -155,5 +157,19 @@ class StockBrokersTest {
     assertThatThrownBy(() -> kafka("ads", Map.of())).hasMessage("bootstrap.servers is not set");
     assertThatThrownBy(() -> kafka("ads", Map.of("enable.auto.commit", "true")))
         .hasMessageContaining("enable.auto.commit");
+  }
+
+  @Test
+  void aTopicThatDoesNotWaitForItsDisksAcknowledgesRecords() {
+    String topic = "t-unsynced";
+    brokers.createTopics(
+        List.of(new NewTopic(topic, 1, (short) 1).configs(Map.of("flush.messages", "1000"))));
+    Map<String, String> login = stock.login("SASL_SSL", "PLAIN", "app");
+
+    ExpectedFailure.of(
+        "own-brokers-lose-records",
+        () ->
+            assertThatThrownBy(() -> send(login, topic, "weather"))
+                .hasMessageContaining("flush.messages"));
   }
 }

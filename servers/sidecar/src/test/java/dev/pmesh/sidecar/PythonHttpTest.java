@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.sidecar.program.Owner;
@@ -31,6 +32,8 @@ import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rule, with Python's own HTTP server and client as the program. */
 class PythonHttpTest extends Scenario {
@@ -49,6 +52,18 @@ class PythonHttpTest extends Scenario {
                   yield self.rfile.read(size + 2)[:-2]
               self.rfile.readline()
           def do_GET(self):
+              if self.path == '/moved':
+                  self.send_response(307)
+                  self.send_header('Location', f"http://{self.headers['Host']}/new?a=%20")
+                  self.send_header('Content-Length', 0)
+                  return self.end_headers()
+              if self.path.startswith('/poll'):
+                  if self.path == '/poll-begun':
+                      self.wfile.write(b'HTTP/1.1 200 OK\\r\\nTransfer-Encoding: chunked\\r\\n\\r\\n1\\r\\na\\r\\n')
+                  print('waiting')
+                  self.rfile.read(1)
+                  self.close_connection = True
+                  return print('caller gone')
               self.send_response(204)
               self.send_header('Seen', self.path + ' ' + self.headers.get('Note', '\\xe2\\x98\\x83'))
               self.end_headers()
@@ -252,8 +267,12 @@ class PythonHttpTest extends Scenario {
 
   /** Runs a script that has a connection to the proxy, and the model behind a second sidecar. */
   private List<String> askTheModel(String script) throws Exception {
+    return ask(start("model"), script).lines();
+  }
+
+  private Rig.Running ask(Instance model, String script) throws Exception {
     Sidecar sidecar = rig.sidecar(mesh, "job");
-    sidecar.proxy(0, Map.of("model", List.of(start("model").uri.getAuthority())), Map.of());
+    sidecar.proxy(0, Map.of("model", List.of(model.uri.getAuthority())), Map.of());
     String prelude =
         """
         proxy = http.client.HTTPConnection(os.environ['HTTP_PROXY'].removeprefix('http://'))
@@ -262,7 +281,7 @@ class PythonHttpTest extends Scenario {
             with proxy.getresponse() as answer:
                 return answer.headers['Seen'] or answer.status
         """;
-    return rig.python(sidecar.environment(), "http.client", prelude + script).lines();
+    return rig.python(sidecar.environment(), "http.client", prelude + script);
   }
 
   @Test
@@ -390,5 +409,45 @@ class PythonHttpTest extends Scenario {
             print('cut off')
         """)
         .lines();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/poll", "/poll-begun"})
+  void aProgramLearnsThatItsCallerHasGone(String path) throws Exception {
+    Instance model = start("model");
+    String first = path.equals("/poll") ? "" : "answer = proxy.getresponse(); answer.read(1)\n";
+    Rig.Running caller =
+        ask(model, "proxy.request('GET', 'http://model" + path + "')\n" + first + "input()");
+    assertThat(model.python.line()).isEqualTo("waiting");
+    var told = model.python.process().inputReader();
+    await().atMost(PATIENCE).during(Duration.ofMillis(1500)).until(() -> !told.ready());
+
+    caller.tell("leave");
+
+    await().atMost(Duration.ofMinutes(1)).until(told::ready);
+    assertThat(model.python.line()).isEqualTo("caller gone");
+    await().atMost(PATIENCE).until(() -> !isRunning("HttpProxy.exchange"));
+  }
+
+  @Test
+  void aRedirectToAnInstanceNamesItsService() throws Exception {
+    assertThat(
+            askTheModel(
+                "proxy.request('GET', 'http://model/moved')\nprint(proxy.getresponse().headers['Location'])"))
+        .containsExactly("http://model/new?a=%20");
+  }
+
+  @Test
+  void aPathNeedNotBeUtf8() throws Exception {
+    assertThat(askTheModel("print(get('http://model/caf%E9', Note='n'))"))
+        .containsExactly("/caf%E9 n");
+  }
+
+  @Test
+  void aPathThatTomcatRejectsShowsAsABlock() throws Exception {
+    List<String> answer = askTheModel("print(get('http://model/a%00', Note='n'))");
+    assertThat(answer).hasSize(1);
+    ExpectedFailure.of(
+        "rejected-request-shows-as-block", () -> assertThat(answer).doesNotContain("403"));
   }
 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.local.Ports;
 import java.io.DataInputStream;
@@ -314,5 +315,54 @@ class TruthfulBrokerTest extends BrokerScenario {
 
     assertThat(answers).containsExactly(" [religion]", " []", "status 409 [religion]");
     assertThat(read(out, 2)).containsExactly("/faith [religion]", "/rain []");
+  }
+
+  @Test
+  void aFencedProducersAbortDoesNotClearItsSuccessorsCommit() throws Exception {
+    String out = broker.topic("out");
+    Rig.Running model =
+        python(
+            "model",
+            """
+        producers = [Producer({**brokers, 'transactional.id': sys.argv[1]}) for _ in range(2)]
+        for producer in producers:
+            producer.init_transactions()
+            producer.begin_transaction()
+            send(producer, sys.argv[1], 'public')
+        read(sys.argv[2], 1)
+        for end in producers[0].abort_transaction, producers[1].commit_transaction:
+            try:
+                end()
+                print('ended')
+            except KafkaException:
+                print('failed')
+        """,
+            out,
+            topicWith("faith"));
+    assertThat(model.lines()).containsExactly("sent", "sent", "failed", "failed");
+    emit(out, "open", System.currentTimeMillis());
+    assertThat(read(out, 1)).containsExactly("open []");
+  }
+
+  @Test
+  void oneBlockedRecordFailsItsWholeBatch() throws Exception {
+    mesh.apply(
+        POLICY + "  model: [city]\nconsent: {ads: opt_out}\nsubjects: {\"topic:t-ads-*\": key}\n");
+    mesh.withdraw("2", "ads");
+    List<String> told =
+        python(
+                "model",
+                """
+        producer = Producer({**brokers, 'linger.ms': 60000})
+        send(producer, sys.argv[1], 'Oslo', key='1')
+        for member in '12':
+            producer.produce(sys.argv[1], 'Oslo', member, on_delivery=lambda error, record: print(error.name() if error else 'sent'))
+        producer.flush()
+        """,
+                broker.topic("ads"))
+            .lines();
+
+    assertThat(told).hasSize(3).startsWith("sent").endsWith("POLICY_VIOLATION");
+    ExpectedFailure.of("one-block-fails-batch", () -> assertThat(told.get(1)).isEqualTo("sent"));
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import dev.pmesh.sidecar.program.Departure;
 import dev.pmesh.sidecar.program.Line;
 import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.sidecar.program.Program;
@@ -16,6 +17,9 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -41,6 +45,9 @@ final class Forwarder extends HttpServlet {
 
   /** Shorter than any common server keeps an idle connection, as a request cannot be sent twice. */
   private static final long IDLE_NANOS = 1_000_000_000;
+
+  /** How long a program may go on with a request, and use its token, once the caller has left. */
+  private static final Duration GRACE = Duration.ofMinutes(1);
 
   private final transient Program program;
   private final transient Owner owner;
@@ -105,7 +112,7 @@ final class Forwarder extends HttpServlet {
       return;
     }
     boolean reusable = false;
-    try {
+    try (Departure watch = watchCaller(request, connection.line.getSocket())) {
       connection.line.beginExchange(work.peer(), Zone.current());
       Answer answer = ask(request, work.token(), connection);
       passOn(answer, request.getMethod(), connection.line, response);
@@ -122,7 +129,7 @@ final class Forwarder extends HttpServlet {
       response.reset();
       response.sendError(HttpServletResponse.SC_BAD_GATEWAY);
     } finally {
-      if (reusable) {
+      if (reusable && !connection.line.getSocket().isOutputShutdown()) {
         connection.usedNanos = System.nanoTime();
 
         idle.push(connection);
@@ -130,6 +137,19 @@ final class Forwarder extends HttpServlet {
         connection.close(CloseMode.GRACEFUL);
       }
     }
+  }
+
+  private static Departure watchCaller(HttpServletRequest request, Socket toProgram) {
+    return Departure.watch(
+        new InetSocketAddress(request.getLocalAddr(), request.getLocalPort()),
+        new InetSocketAddress(request.getRemoteAddr(), request.getRemotePort()),
+        time -> {
+          if (time.isZero()) {
+            toProgram.shutdownOutput();
+          } else if (time.compareTo(GRACE) > 0) {
+            toProgram.close();
+          }
+        });
   }
 
   private static boolean hasBody(HttpServletRequest request) {

@@ -37,6 +37,9 @@ public final class HttpFront implements Closeable {
           .map(part -> Logger.getLogger("org.apache." + part))
           .toList();
 
+  /** Each has a thread, and a long poll keeps that. */
+  private static final int MAX_REQUESTS = 2000;
+
   private final Tomcat tomcat = new Tomcat();
   private final Connector connector = new Connector();
   private final Path base = Files.createTempDirectory("pmesh-sidecar");
@@ -87,6 +90,8 @@ public final class HttpFront implements Closeable {
     connector.setPort(address.getPort());
     connector.setThrowOnFailure(true);
     // The path is the program's to judge.
+    connector.setURIEncoding("ISO-8859-1");
+    connector.setAllowTrace(true);
     connector.setEncodedSolidusHandling("passthrough");
     connector.setEncodedReverseSolidusHandling("passthrough");
     Map.of(
@@ -100,6 +105,8 @@ public final class HttpFront implements Closeable {
             "[]",
             "maxHttpHeaderSize",
             Integer.toString(HttpLine.LIMITS.getMaxLineLength()),
+            "maxThreads",
+            Integer.toString(MAX_REQUESTS),
             "minSpareThreads",
             "2")
         .forEach(connector::setProperty);

@@ -16,6 +16,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.http.MeshHttpClient;
+import dev.pmesh.sidecar.program.Departure;
 import dev.pmesh.sidecar.program.Door;
 import dev.pmesh.sidecar.program.Line;
 import dev.pmesh.sidecar.program.Program;
@@ -23,6 +24,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -34,6 +37,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -65,6 +69,8 @@ public final class HttpProxy implements Door.Service {
 
   /** Clients leave characters such as | and { in a target, which {@link URI} does not take. */
   private static final Escaper TARGET = new PercentEscaper("-._~!$&'()*+,;=:@/?[]%", false);
+
+  private static final Pattern ABSOLUTE = Pattern.compile("https?://([^/?#]*)(.*)");
 
   private final Program program;
   private final Map<String, List<URI>> services;
@@ -191,7 +197,9 @@ public final class HttpProxy implements Door.Service {
     Peer peer = program.peer(token == null ? null : token.getValue());
     Zone zone = Program.received(peer, "HTTP");
     line.beginExchange(peer, zone);
-    try (Scope scope = zone.bind()) {
+    AtomicReference<InputStream> reading = new AtomicReference<>(InputStream.nullInputStream());
+    try (Scope scope = zone.bind();
+        Departure watch = watchProgram(line.getSocket(), reading)) {
       List<URI> instances = instances(request, zone);
       if (request.containsHeader(HttpHeaders.EXPECT)) {
         line.getSocket().getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(UTF_8));
@@ -201,6 +209,14 @@ public final class HttpProxy implements Door.Service {
       ClassicHttpResponse response = new BasicClassicHttpResponse(answer.statusCode());
       Maps.filterKeys(answer.headers().map(), HttpLine::isPassedOn)
           .forEach((name, values) -> values.forEach(value -> response.addHeader(name, value)));
+      answer
+          .headers()
+          .firstValue(HttpHeaders.LOCATION)
+          .ifPresent(
+              to ->
+                  response.setHeader(
+                      HttpHeaders.LOCATION, byName(to, request.getAuthority(), instances)));
+      reading.set(answer.body());
       long length = answer.headers().firstValueAsLong(HttpHeaders.CONTENT_LENGTH).orElse(-1);
       try (InputStream body = answer.body()) {
         boolean hasBody = MessageSupport.canResponseHaveBody(request.getMethod(), response);
@@ -220,6 +236,29 @@ public final class HttpProxy implements Door.Service {
     } finally {
       zone.end();
     }
+  }
+
+  private static Departure watchProgram(Socket from, AtomicReference<InputStream> reading) {
+    Thread waiting = Thread.currentThread();
+    return Departure.watch(
+        (InetSocketAddress) from.getLocalSocketAddress(),
+        (InetSocketAddress) from.getRemoteSocketAddress(),
+        time -> {
+          try (InputStream body = reading.get()) {
+            waiting.interrupt();
+          }
+        });
+  }
+
+  /**
+   * A service makes a link to itself from its instance's address, which the program cannot call.
+   */
+  private static String byName(String link, URIAuthority service, List<URI> instances) {
+    Matcher parts = ABSOLUTE.matcher(link);
+    return parts.matches()
+            && instances.stream().anyMatch(one -> one.getAuthority().equals(parts.group(1)))
+        ? "http://" + service + parts.group(2)
+        : link;
   }
 
   private List<URI> instances(ClassicHttpRequest request, Zone zone) {

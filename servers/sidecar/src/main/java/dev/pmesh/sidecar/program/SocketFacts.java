@@ -3,6 +3,7 @@ package dev.pmesh.sidecar.program;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -26,6 +27,7 @@ record SocketFacts(int uid, long inode) {
   private static final short NLMSG_DONE = 3;
   private static final byte AF_INET = 2;
   private static final byte AF_INET6 = 10;
+  private static final int TCP_ESTABLISHED = 1;
   private static final int TCP_LISTEN = 10;
   private static final int SOL_SOCKET = 1;
   private static final int SO_NETNS_COOKIE = 71;
@@ -52,6 +54,16 @@ record SocketFacts(int uid, long inode) {
         .filter(reply -> reply.get(STATE) != TCP_LISTEN && reply.getInt(INODE) != 0)
         .map(SocketFacts::in)
         .findFirst();
+  }
+
+  /**
+   * Whether a connection has been closed or reset. One that needs its interface named is unseen.
+   */
+  static boolean hasEnded(InetSocketAddress own, InetSocketAddress other) {
+    boolean six = other.getAddress() instanceof Inet6Address;
+    return !(six && other.getAddress().isLinkLocalAddress())
+        && ask(six ? AF_INET6 : AF_INET, false, own, other).stream()
+            .noneMatch(reply -> reply.get(STATE) == TCP_ESTABLISHED);
   }
 
   /** All that may take a connection to an address. With SO_REUSEPORT there can be several. */

@@ -1,0 +1,20 @@
+# One blocked record fails its whole batch
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One member of 100 had withdrawn, and a Python producer was told `POLICY_VIOLATION` for all 100. None was stored.
+
+**Cause.** Kafka's protocol gives one outcome for a partition's batch.
+
+**Open.** These were considered, and none was built:
+
+| Answer | Why not |
+| --- | --- |
+| Store the others, and report success | The blocked record is acknowledged and not stored. An idempotent producer's sequence would have a gap too. |
+| Store the others, and report failure | A program that sends them again stores them twice. |
+| Name the record in `recordErrors` | Clients still fail the whole batch. |
+| Say that the batch is too large | Java's client splits it, and librdkafka fails it with a false cause. |
+
+The present answer is at least true: nothing of the batch is stored.
+
+**Test.** `TruthfulBrokerTest.oneBlockedRecordFailsItsWholeBatch`, which is expected to fail.
