@@ -1,11 +1,15 @@
 package dev.pmesh.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Resources;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.internal.link.Revoked;
@@ -153,5 +157,18 @@ class UnknownCallersTest extends WebFixture {
       Files.copy(file, to.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
     }
     return Credentials.load(to);
+  }
+
+  @Test
+  void aProxyThatDropsUnknownHeadersBothWays() throws Exception {
+    URI edge = web.start(null, MeshFilter.atEdge(profiles, "legacy")::register, faith);
+    URI proxy =
+        web.outside((in, out) -> out.getWriter().print(Resources.toString(edge.toURL(), UTF_8)));
+    assertThat(Web.get(HttpClient.newHttpClient(), proxy).body()).isEqualTo("pastafarian");
+    HttpClient guarded = MeshHttpClient.newBuilder(ads).outside("banner", proxy).build();
+    try (Scope scope = ads.enter("entry")) {
+      Throwable refusal = catchThrowable(() -> Web.get(guarded, proxy));
+      ExpectedFailure.of("proxy-hides-enforcers", () -> assertThat(refusal).isNotNull());
+    }
   }
 }

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.springframework.core.env.StandardEnvironment;
@@ -133,5 +135,26 @@ class OpenBugsTest extends MeshFixture {
     onForeignThread(() -> reply.complete(ofTheLibrary.toString(UTF_8)));
     boolean raised = raises(() -> assertThat(reply.join()).isEqualTo(FAITH));
     ExpectedFailure.of("library-future-unlabelled", () -> assertThat(raised).isTrue());
+  }
+
+  @Test
+  void aSecretThatEqualsAThreadLocalsPublicValue() throws Exception {
+    ThreadLocal<String> local = new ThreadLocal<>();
+    local.set(FAITH);
+    request(() -> local.set("weather"));
+    request(() -> local.set(readReligion()));
+    boolean raised = raises(() -> assertThat(local.get()).isEqualTo(FAITH));
+    ExpectedFailure.of("thread-local-equal-secret", () -> assertThat(raised).isTrue());
+  }
+
+  @Test
+  void aCacheThatAClientsCodeWritesFirst() throws Exception {
+    Cache<String, String> cache = Caffeine.newBuilder().build();
+    assertThat(
+            Stream.of(Map.entry("bob", "weather")).collect(Utils.entriesToMap(cache::asMap)).size())
+        .isOne();
+    request(() -> cache.put("ann", readReligion()));
+    boolean raised = raises(() -> assertThat(cache.getIfPresent("ann")).isEqualTo(FAITH));
+    ExpectedFailure.of("cache-taken-for-the-meshs", () -> assertThat(raised).isTrue());
   }
 }
