@@ -101,9 +101,10 @@ final class Effects {
                 ? call.isNamed(BY_KEY)
                 : Set.class.isAssignableFrom(receiver) && call.isNamed(BY_MEMBER));
     Access.Write write = writeOf(call);
-    return write == Access.Write.NEVER && !keyed && !call.storesItsFunctionsResult()
-        ? backing.reading
-        : new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
+    if (write != Access.Write.NEVER || keyed || call.storesItsFunctionsResult()) {
+      return new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
+    }
+    return Parsing.isDoneBy(base) ? new Parsing(call, backing, 0) : backing.reading;
   }
 
   /** Whether the call would only read one of the JDK's containers. */

@@ -100,28 +100,30 @@ class ContainersTest extends PlacesFixture {
     }
   }
 
+  private static List<UnaryOperator<Map<String, String>>> kindsOfMap() {
+    return List.of(
+        HashMap::new,
+        LinkedHashMap::new,
+        TreeMap::new,
+        Hashtable::new,
+        WeakHashMap::new,
+        IdentityHashMap::new,
+        ConcurrentHashMap::new,
+        ConcurrentSkipListMap::new,
+        HashBiMap::create,
+        first -> new TreeMap<>(first).headMap("z"),
+        first -> new TreeMap<>(first).descendingMap(),
+        first -> new ConcurrentSkipListMap<>(first).headMap("z"),
+        first -> Collections.synchronizedMap(new HashMap<>(first)),
+        first -> {
+          Map<String, String> headers = new LinkedCaseInsensitiveMap<>();
+          headers.putAll(first);
+          return headers;
+        });
+  }
+
   @Test
   void maps() throws Exception {
-    List<UnaryOperator<Map<String, String>>> kinds =
-        List.of(
-            HashMap::new,
-            LinkedHashMap::new,
-            TreeMap::new,
-            Hashtable::new,
-            WeakHashMap::new,
-            IdentityHashMap::new,
-            ConcurrentHashMap::new,
-            ConcurrentSkipListMap::new,
-            HashBiMap::create,
-            first -> new TreeMap<>(first).headMap("z"),
-            first -> new TreeMap<>(first).descendingMap(),
-            first -> new ConcurrentSkipListMap<>(first).headMap("z"),
-            first -> Collections.synchronizedMap(new HashMap<>(first)),
-            first -> {
-              Map<String, String> headers = new LinkedCaseInsensitiveMap<>();
-              headers.putAll(first);
-              return headers;
-            });
     List<Write<Map<String, String>>> writes =
         List.of(
             (map, value) -> map.put("ann", value),
@@ -153,7 +155,7 @@ class ContainersTest extends PlacesFixture {
                 map -> new TreeMap<>(map),
                 ImmutableMap::copyOf,
                 Object::toString));
-    for (UnaryOperator<Map<String, String>> kind : kinds) {
+    for (UnaryOperator<Map<String, String>> kind : kindsOfMap()) {
       tryAll(() -> kind.apply(Map.of("ann", "unknown")), writes, reads);
     }
     assertThat(wrong).isEmpty();
@@ -164,22 +166,10 @@ class ContainersTest extends PlacesFixture {
   @Test
   void viewsThatAreKept() throws Exception {
 
-    List<Supplier<Map<String, String>>> kinds =
-        List.of(
-            HashMap::new,
-            LinkedHashMap::new,
-            TreeMap::new,
-            Hashtable::new,
-            WeakHashMap::new,
-            IdentityHashMap::new,
-            ConcurrentHashMap::new,
-            ConcurrentSkipListMap::new,
-            HashBiMap::create,
-            () -> new TreeMap<String, String>().headMap("z"));
-    for (Supplier<Map<String, String>> kind : kinds) {
+    for (UnaryOperator<Map<String, String>> kind : kindsOfMap()) {
       this.<Kept>tryAll(
           () -> {
-            Map<String, String> map = kind.get();
+            Map<String, String> map = kind.apply(Map.of());
             return new Kept(
                 map, new Page(map.keySet()), new Page(map.values()), new Page(map.entrySet()));
           },
@@ -190,7 +180,7 @@ class ContainersTest extends PlacesFixture {
               kept -> JSON.writeValueAsString(kept.entries)));
     }
     assertThat(wrong).isEmpty();
-    assertThat(shown).isEqualTo(3 * kinds.size());
+    assertThat(shown).isEqualTo(3 * kindsOfMap().size());
   }
 
   @Test
