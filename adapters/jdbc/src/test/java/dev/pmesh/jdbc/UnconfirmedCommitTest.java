@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.common.util.concurrent.Futures;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -95,10 +96,7 @@ class UnconfirmedCommitTest {
   /** An operator has cut the first try's wait short, so each retry finds nothing left to do. */
   @Test
   void noRetryIsAcknowledgedWithoutTheStandby() throws SQLException {
-    Future<Site.Answer> first = site.inBackground(() -> site.write(INSERT));
-    Site.patiently().until(this::commitWaits);
-    site.admin("SELECT pg_cancel_backend(pid)" + Site.WAITING_COMMITS);
-    assertThatThrownBy(first::get).hasMessageContaining("did not confirm");
+    cutAWaitShort();
 
     String retry = INSERT + " ON CONFLICT (id) DO NOTHING";
     for (String sql :
@@ -125,6 +123,20 @@ class UnconfirmedCommitTest {
     expectStandby("");
     assertThat(site.write("UPDATE notes SET n = 1 WHERE n = 5").rows()).containsExactly("0");
     assertThat(site.write("DELETE FROM notes WHERE n = 5").rows()).containsExactly("0");
+  }
+
+  @Test
+  void aWriteWhoseWaitAnOperatorHasEndedIsHiddenToo() throws SQLException {
+    cutAWaitShort();
+    List<String> rows = site.ask("matcher", LOOKUP).rows();
+    ExpectedFailure.of("cancelled-write-shows", () -> assertThat(rows).isEmpty());
+  }
+
+  private void cutAWaitShort() throws SQLException {
+    Future<Site.Answer> first = site.inBackground(() -> site.write(INSERT));
+    Site.patiently().until(this::commitWaits);
+    site.admin("SELECT pg_cancel_backend(pid)" + Site.WAITING_COMMITS);
+    assertThatThrownBy(first::get).hasMessageContaining("did not confirm");
   }
 
   private interface Use {
