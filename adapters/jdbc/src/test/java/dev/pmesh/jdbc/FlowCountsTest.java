@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
@@ -207,5 +208,37 @@ class FlowCountsTest extends OnDatabase {
     List<FlowCount> broken = counted(Outcome.SHADOW_BLOCKED);
     assertThat(broken).extracting(FlowCount::destination).containsOnly("notes");
     assertThat(broken.stream().mapToLong(FlowCount::count).sum()).isEqualTo(2);
+  }
+
+  @Test
+  void aBlockIsFoundByEachForbiddenTableThatItRead() throws SQLException {
+    site.write("INSERT INTO notes (id, body) VALUES (1, 'sikh')", "religion");
+    assertBlocked(() -> site.ask("ads", "SELECT faith, body FROM members JOIN notes USING (id)"));
+    var sources = site.mesh.audit().stream().map(event -> event.source()).toList();
+    assertThat(sources).contains("members");
+    ExpectedFailure.of("why-names-wrong-table", () -> assertThat(sources).contains("notes"));
+  }
+
+  @Test
+  void rowsThatAShadowWouldNoLongerLeaveOutAreCounted() throws SQLException {
+    site.write("INSERT INTO notes (id, body) VALUES (1, 'sikh')", "religion");
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    site.mesh.shadow(Site.POLICY.replace("service, purposes: [ads]", "service, carrier: true"));
+    assertThat(site.ask("ads", "SELECT body FROM notes").rows()).isEmpty();
+    site.mesh.enforcer("ads").close();
+    List<FlowCount> opened = counted(Outcome.SHADOW_ALLOWED);
+    ExpectedFailure.of("opens-missing", () -> assertThat(opened).isNotEmpty());
+  }
+
+  @Test
+  void inputThatIsLaterStoredUnderASourceHasItsLabelFromTheStart() throws SQLException {
+    var app = site.connection("app");
+    try (var zone = site.enter("app")) {
+      List<String> whenSentOn = site.zoneLabel();
+      Site.run(app, "UPDATE members SET faith = ? WHERE id = 1", "sikh");
+      assertThat(site.zoneLabel()).contains("religion");
+      ExpectedFailure.of(
+          "input-public-until-written", () -> assertThat(whenSentOn).contains("religion"));
+    }
   }
 }

@@ -129,7 +129,7 @@ record MemberReports(Consensus consensus, Credentials credentials) {
         || !counts.gaps().isEmpty()
         || counts.total().uncounted() > 0) {
       report.addGaps(
-          "some flows were not counted, so there may be more destinations; see 'pmesh flows'");
+          "some flows were not counted, so there may be more destinations; see 'pmesh audit flows'");
     }
   }
 }

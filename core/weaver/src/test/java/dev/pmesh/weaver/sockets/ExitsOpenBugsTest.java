@@ -1,0 +1,127 @@
+package dev.pmesh.weaver.sockets;
+
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import dev.pmesh.testkit.contract.GuardedProcess.Step;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The open bugs of what comes back from a peer or a file. */
+@EnabledOnOs(OS.LINUX)
+class ExitsOpenBugsTest {
+  private static final String ADDRESS = "127.0.0.1";
+
+  @AutoClose
+  private final ServerSocketChannel cache =
+      ServerSocketChannel.open().bind(new InetSocketAddress(ADDRESS, 0));
+
+  private final int port = cache.socket().getLocalPort();
+  private final String entry = "net:" + ADDRESS + ":" + port;
+  @AutoClose private final GuardedProcess app;
+
+  ExitsOpenBugsTest() throws Exception {
+    Exits.forgetClosed();
+    app = new GuardedProcess();
+  }
+
+  private Step call(String host) {
+    return () -> {
+      try (Socket client = new Socket(host, port);
+          SocketChannel server = cache.accept()) {
+        Sockets.own(server);
+        server.socket().getOutputStream().write(1);
+        client.getOutputStream().write(client.getInputStream().read());
+      }
+    };
+  }
+
+  private void observe() {
+    app.mesh.apply(
+        GuardedProcess.policy().replace("carrier: true", "carrier: true, observe: true"));
+  }
+
+  private void assertHasAFaith(Label label) {
+    assertThat(app.mesh.policy().categories(label)).contains("religion");
+  }
+
+  @Test
+  void oneServerHasOneMarkUnderItsNameAndItsAddress() throws Exception {
+    app.mesh.apply(
+        GuardedProcess.policy(entry, "matchmaking", "net:localhost:" + port, "matchmaking"));
+    app.withFaith(call("localhost"));
+    assertHasAFaith(app.labelAfter(call("localhost")));
+    Label back = app.labelAfter(call(ADDRESS));
+    ExpectedFailure.of("two-entries-one-peer", () -> assertHasAFaith(back));
+  }
+
+  @Test
+  void whatAPeerGotWhileItPassedForStatelessComesBackLabelled() throws Exception {
+    app.mesh.apply(GuardedProcess.policy(entry, "matchmaking" + GuardedProcess.STATELESS));
+    app.withFaith(call(ADDRESS));
+    app.mesh.apply(GuardedProcess.policy(entry, "matchmaking"));
+    Label back = app.labelAfter(call(ADDRESS));
+    ExpectedFailure.of("peer-marks-start-empty", () -> assertHasAFaith(back));
+  }
+
+  @Test
+  void whatAnObserverGaveAnUnlistedCommandComesBackLabelledToOneThatEnforces() throws Exception {
+    Step read = () -> new ProcessBuilder("echo").start().getInputStream().read();
+    observe();
+    app.withFaith(() -> new ProcessBuilder("echo", FAITH).start().waitFor());
+    assertHasAFaith(app.labelAfter(read));
+    app.mesh.apply(GuardedProcess.policy());
+    Label back = app.labelAfter(read);
+    ExpectedFailure.of("observed-exit-launders", () -> assertHasAFaith(back));
+  }
+
+  @Test
+  void theRecordOfAnObservedExitHoldsNoData(@TempDir Path dir) throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("quaker"));
+    observe();
+    app.withFaith(() -> Files.writeString(folder.resolve("members"), "Ann"));
+    var exits = app.mesh.audit().stream().map(AuditEvent::destination).toList();
+    assertThat(exits).isNotEmpty();
+    ExpectedFailure.of(
+        "observed-audit-holds-data",
+        () -> assertThat(exits).noneMatch(name -> name.contains("quaker")));
+  }
+
+  @Test
+  void herFileStaysHersWhenItIsCopiedOverAnotherMembers(@TempDir Path dir) throws Exception {
+    app.mesh.apply(GuardedProcess.policy("file:" + dir + "/*", "ads") + "consent: {ads: opt_out}");
+    for (String member : new String[] {"7", "8"}) {
+      app.labelAfter(
+          () -> {
+            Zone.current().join(app.enforcer.consent().of(member), "members");
+            Files.writeString(dir.resolve(member), "of " + member);
+          });
+    }
+    assertThat(new ProcessBuilder("cp", dir + "/7", dir + "/8").start().waitFor()).isZero();
+    app.mesh.withdraw(7, "ads");
+    Label copy =
+        app.labelAfter(() -> assertThat(Files.readString(dir.resolve("8"))).isEqualTo("of 7"));
+    var gate = app.enforcer.gate();
+    ExpectedFailure.of(
+        "overwritten-file-keeps-members",
+        () ->
+            assertThat(gate.allows(gate.policy(), copy, gate.target("file:" + dir + "/9")))
+                .isFalse());
+  }
+}

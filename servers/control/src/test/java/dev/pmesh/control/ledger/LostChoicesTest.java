@@ -1,0 +1,29 @@
+package dev.pmesh.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.ConsentState;
+import org.junit.jupiter.api.Test;
+
+class LostChoicesTest {
+  @Test
+  void rootsThatMayLackWithdrawalsRefuseOptOutUntilTheyAreImported() {
+    String text = "{purposes: [ads], categories: {}, destinations: {}, consent: {ads: %s}}";
+    Ballots ballots =
+        new Ballots(ConsentState.newBuilder().setMaybeLost(true).build(), Policy.EMPTY);
+    assertThatThrownBy(
+            () -> ballots.requireChoicesFor(Policy.EMPTY.next(text.formatted("opt_out"))))
+        .hasMessageContaining("started empty");
+    Policy first = Policy.EMPTY.next(text.formatted("opt_in"));
+    assertThat(ballots.publish(first)).isOne();
+    Policy second = first.next(text.formatted("opt_out"));
+    ExpectedFailure.of(
+        "second-policy-forgets-withdrawals",
+        () ->
+            assertThatThrownBy(() -> ballots.requireChoicesFor(second))
+                .hasMessageContaining("started empty"));
+  }
+}
