@@ -42,13 +42,8 @@ public final class WebGuards {
     }
 
     @Bean
-    FilterRegistrationBean<RouteSources> pmeshRouteSources(Enforcer enforcer) {
-      return new First<>(new RouteSources(enforcer), 1);
-    }
-
-    @Bean
     FilterRegistrationBean<RefusedRequests> pmeshRefusedRequests() {
-      return new First<>(new RefusedRequests(), 2);
+      return new First<>(new RefusedRequests(), 1);
     }
 
     /** Spring sorts this before the application's own, even those of the highest precedence. */

@@ -47,16 +47,7 @@ import reactor.core.publisher.Flux;
 class ReactiveStreamsTest {
   private static final String LATER = "later";
 
-  @AutoClose
-  private static final TestMesh mesh =
-      TestMesh.start(
-          Policies.DATING
-              +
-"""
-  "route:GET /members/{id}/faith": [religion]
-  "route:PUT /members/{id}/city": [religion]
-  "route:/slip/{id/faith": [religion]
-""");
+  @AutoClose private static final TestMesh mesh = TestMesh.start(Policies.DATING);
 
   private static final Map<Integer, Boolean> othersHadAZone = new ConcurrentHashMap<>();
   @AutoClose private static ConfigurableApplicationContext app;
@@ -79,11 +70,6 @@ class ReactiveStreamsTest {
     @GetMapping(path = "/flux", produces = "text/event-stream")
     Flux<String> flux(@RequestParam("about") String about, ServletRequest request) {
       return Flux.create(sink -> later(request, about, () -> sink.next("news").complete()));
-    }
-
-    @GetMapping({"/members/{id}/{field}", "/slip/{id}/{field}"})
-    String member() {
-      return "news";
     }
 
     @GetMapping(path = "/reading", produces = "application/x-ndjson")
@@ -190,15 +176,6 @@ class ReactiveStreamsTest {
   void anotherSubscriberOfASharedFluxDoesNotGetTheRequestsZone() throws InterruptedException {
     assertThat(get("ads", "/shared")).isEqualTo("1\n2\n3\n");
     assertThat(othersHadAZone).containsEntry(3, false);
-  }
-
-  @Test
-  void aRouteHasItsOwnSource() throws InterruptedException {
-    assertThat(get("ads", "/members/7/city")).isEqualTo("news");
-    assertThat(get("ranker", "/members/7/faith")).isEqualTo("news");
-    for (String path : List.of("/members/7/faith", "/members/7/f%61ith;a=b", "/slip/7/city")) {
-      assertThat(get("ads", path)).contains("blocked by policy");
-    }
   }
 
   @Test
