@@ -11,7 +11,7 @@ Real Spring applications met the same walls. Quartz never fired, a `@RabbitListe
 | --- | --- |
 | Enter a route in Spring Messaging's `InvocableHandlerMethod`, which most listener annotations pass | No. A message from a channel in memory has lost its label, so a refusal would become a leak. |
 | Hooks for libraries whose way in is known | Chosen for Quartz and RabbitMQ. |
-| One shared zone with all that the process has held, as observing has | Chosen for all others, as `route:unzoned`. It is sound for any library, and blocks much once the process has held a secret. |
+| One shared zone with all that the process has held, as observing has | Tried for all others, as `route:unzoned`, and taken out. It was thought sound for any library, and [was not](bugs/unzoned-unlabels-rabbit.md). |
 
 A Quartz job's name or start time can be a secret too, so its zone has the label of all who scheduled anything. Quartz records a job's end outside that job's zone.
 Otherwise one job that read a faith would label Quartz's rows, and so all later jobs.

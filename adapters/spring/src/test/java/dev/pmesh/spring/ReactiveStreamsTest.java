@@ -184,7 +184,7 @@ class ReactiveStreamsTest {
     assertThatThrownBy(Zone::current).isInstanceOf(RefusedException.class);
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> log.getAll().contains("route:unzoned [count"));
+        .until(() -> log.getAll().contains("route:listener [count"));
   }
 
   @Test

@@ -28,7 +28,7 @@ public final class RefusedException extends FlowException {
   public enum Reason {
     NO_ZONE(
         "this code runs in no zone; start the work with Enforcer.enter, or hand it its request's"
-            + " zone with Zone.wrap or Zones.executor. For a library's work, give the policy the source route:scheduled, route:listener or route:unzoned"),
+            + " zone with Zone.wrap or Zones.executor. For a library's work, give the policy the source route:scheduled or route:listener"),
     NO_LEASE("the enforcer holds no lease on the policy"),
     NO_AUDIT("the audit cannot take a record"),
     STALE_POLICY("the label is newer than the policy held"),

@@ -4,19 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that a process has held, which is what its work in no zone may hold. In a service that only
- * observes, or if the policy has the route {@value #ROUTE}, all such work shares one zone, which
- * rises with every other.
+ * observes, all such work shares one zone, which rises with every other.
  */
 final class Zoneless {
   private static final String ORIGIN = AuditEvent.WORK_IN_NO_ZONE;
-  private static final String ROUTE = "unzoned";
   private static final Pattern PLUMBING =
       Pattern.compile("(java|jdk|sun|dev\\.pmesh\\.(agent|enforcer|weaver))\\.");
 
@@ -24,7 +21,6 @@ final class Zoneless {
 
   private final Gate gate;
   private final ProcessLabel process;
-  private final Routes routes = new Routes();
   private final AtomicReference<Label> everHeld = new AtomicReference<>(Label.PUBLIC);
   private final ThreadLocal<String> entryPoint = ThreadLocal.withInitial(Zoneless::entryPoint);
 
@@ -40,7 +36,7 @@ final class Zoneless {
     newest = gate;
   }
 
-  /** For code that names no enforcer: the shared zone, if the newest one has it. */
+  /** For code that names no enforcer: the shared zone, if the newest one only observes. */
   static @Nullable Zone ofNewest() {
     Gate last = newest;
     return last == null || last.hasLostLease() ? null : last.findZone();
@@ -74,20 +70,17 @@ final class Zoneless {
     return zone == shared;
   }
 
-  /** The zone for a thread that has none but maybe the shared one. Null if it may have none. */
+  /** The zone for a thread that has none but maybe the shared one. Null unless it is observed. */
   @Nullable Zone observed(@Nullable Zone bound) {
     if (bound == null) {
       entryPoint.remove();
     }
-    Optional<Label> source = routes.find(gate.lastPolicy(), ROUTE).source();
     // The record has no label, or each rise would need another.
-    if (source.isEmpty()
-        && (!gate.observes()
-            || !gate.observeUntraced(Label.PUBLIC, entryPoint.get(), AuditEvent.NO_ZONE, ""))) {
+    if (!gate.observes()
+        || !gate.observeUntraced(Label.PUBLIC, entryPoint.get(), AuditEvent.NO_ZONE, "")) {
       leave();
       return null;
     }
-    source.ifPresent(label -> open().join(label, ROUTE));
     if (bound != null) {
       return bound;
     }

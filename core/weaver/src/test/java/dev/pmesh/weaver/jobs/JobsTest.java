@@ -50,14 +50,4 @@ class JobsTest extends MeshFixture {
       quartz.shutdown();
     }
   }
-
-  @Test
-  void anyOtherWorkCanHaveAllThatTheProcessHasHeld() throws Exception {
-    onForeignThread(this::assertHasNoZone);
-    list("unzoned");
-    onForeignThread(this::assertHoldsOnlyBasics);
-    request(this::readReligion);
-    onForeignThread(this::assertHoldsReligion);
-    assertDoesNotRaise(() -> {});
-  }
 }
