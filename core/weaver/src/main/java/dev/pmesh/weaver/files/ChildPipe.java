@@ -1,23 +1,45 @@
 package dev.pmesh.weaver.files;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.sockets.Replies;
+import java.io.File;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** A child's output as this process reads it, with the label of all that the child may have. */
 final class ChildPipe extends FilterInputStream {
   private static final String ORIGIN = "the output of a child process";
   private static final Map<Process, Holdings> CHILDREN = new MapMaker().weakKeys().makeMap();
 
-  /** What this child was given, and what any run of its command was. */
-  private record Holdings(AtomicReference<Label> given, Replies ofCommand) {}
+  /**
+   * What this child was given, and what any run of its command was.
+   *
+   * @param input a file that it reads by itself, whose place the policy may come to list
+   */
+  record Holdings(AtomicReference<Label> given, @Nullable File input, Replies ofCommand) {
+    void add(Label more) {
+      if (!requireNonNull(given.get()).covers(more)) {
+        given.accumulateAndGet(more, Label::join);
+      }
+    }
+
+    Label label() throws IOException {
+      if (input != null && Contents.anyLabel()) {
+        add(Contents.labelOf(input.getPath()));
+      }
+      return requireNonNull(given.get());
+    }
+  }
 
   private final Holdings child;
 
@@ -26,10 +48,9 @@ final class ChildPipe extends FilterInputStream {
     this.child = child;
   }
 
-  static AtomicReference<Label> givenTo(Process child, Replies ofCommand) {
+  static Holdings givenTo(Process child, @Nullable File input, Replies ofCommand) {
     return CHILDREN.computeIfAbsent(
-            child, first -> new Holdings(new AtomicReference<>(Label.PUBLIC), ofCommand))
-        .given;
+        child, first -> new Holdings(new AtomicReference<>(Label.PUBLIC), input, ofCommand));
   }
 
   static InputStream of(Process child, InputStream pipe) {
@@ -41,7 +62,11 @@ final class ChildPipe extends FilterInputStream {
   static void statusRead(Process child) {
     Holdings known = CHILDREN.get(child);
     if (known != null && Exits.zone() != null) {
-      Contents.gain(known.given.get(), ORIGIN);
+      try {
+        Contents.gain(known.label(), ORIGIN);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       known.ofCommand.toThisThread();
     }
   }
@@ -57,7 +82,7 @@ final class ChildPipe extends FilterInputStream {
   }
 
   private int gained(int result) throws IOException {
-    Contents.gain(child.given.get(), ORIGIN);
+    Contents.gain(child.label(), ORIGIN);
     try {
       child.ofCommand.toThisThread();
     } catch (FlowException denied) {

@@ -5,15 +5,21 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.weaver.runtime.Internals;
+import java.io.Closeable;
 import java.io.File;
 import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One start of a child. Each output that this process would not read gets a {@link Relay}. */
@@ -24,26 +30,41 @@ final class ChildStart {
   /** The child of a pipeline whose next is yet to start. */
   private static final ThreadLocal<@Nullable Feeder> FEEDER = new ThreadLocal<>();
 
-  private record Feeder(Process child, LocalExit exit, Relay relay) {}
+  private record Feeder(Relay.Source source, Relay relay) {}
 
   private final Redirect @Nullable [] redirects;
   private final List<Relay> relays = new ArrayList<>();
   private final Map<Relay, Relay.Target> targets = new LinkedHashMap<>();
   private final List<LocalExit.Output> files = new ArrayList<>();
   private @Nullable Relay toNext;
+  private @Nullable ChildInput input;
+
+  /** The file that {@link #input} is fed from. */
+  private @Nullable FileInputStream fed;
+
+  /** Where the first of the {@link #targets} leads. */
+  private @Nullable FileDescriptor firstTarget;
 
   /** Lets the JDK open the relays' pipes, which it takes for files. */
   private final Pass pass;
 
-  /** No redirects stand for three pipes. */
-  ChildStart(Redirect @Nullable [] asked, boolean errorsJoinOutput) throws IOException {
+  /**
+   * No redirects stand for three pipes. Files are opened in the JDK's order, and only if it would.
+   */
+  ChildStart(Redirect @Nullable [] asked, ProcessBuilder builder) throws IOException {
     redirects = asked == null ? null : asked.clone();
-    if (redirects != null && FEEDER.get() != null) {
-      redirects[0] = Redirect.PIPE;
-    }
-    if (redirects != null && Exits.anyOpen() && Pass.current() == null) {
+    if (redirects != null && isValid(builder.command())) {
+      boolean guarded = Exits.anyOpen() && Pass.current() == null;
+      int outputs = builder.redirectErrorStream() ? 1 : 2;
       try {
-        for (int output = 1; output <= (errorsJoinOutput ? 1 : 2); output++) {
+        fed = guarded ? openToFeed(redirects[0].file()) : null;
+        if (fed != null || FEEDER.get() != null) {
+          try (Pass own = Pass.withoutData()) {
+            input = new ChildInput();
+            redirects[0] = input.outlet();
+          }
+        }
+        for (int output = 1; guarded && output <= outputs; output++) {
           redirects[output] = relayed(redirects[output], LOG.get(output - 1));
         }
       } catch (IOException e) {
@@ -52,6 +73,25 @@ final class ChildStart {
       }
     }
     pass = Pass.withoutData();
+  }
+
+  private static boolean isValid(List<String> command) {
+    return !command.isEmpty()
+        && command.stream().allMatch(word -> word != null && word.indexOf(0) < 0);
+  }
+
+  /** Null if the child may hold the file itself, as the policy lets no labelled data into it. */
+  private static @Nullable FileInputStream openToFeed(@Nullable File file) throws IOException {
+    // A named pipe must be opened only once.
+    if (file == null || (file.canRead() && !file.isFile() && !file.isDirectory())) {
+      return null;
+    }
+    FileInputStream stream = new FileInputStream(file);
+    if (Places.labelOf(file.getPath()) != null) {
+      return stream;
+    }
+    stream.close();
+    return null;
   }
 
   Redirect @Nullable [] redirects() {
@@ -64,19 +104,42 @@ final class ChildStart {
         || Redirect.DISCARD.file().equals(asked.file())) {
       return asked;
     }
+    File file = asked.file();
+    Relay.Target target = null;
+    if (file != null || asked.type() == Redirect.Type.INHERIT) {
+      var stream =
+          file == null ? log : new FileOutputStream(file, asked.type() == Redirect.Type.APPEND);
+      target = new Relay.Target(stream, file == null ? () -> {} : stream, null);
+      if (file != null) {
+        files.add(new LocalExit.Output(file.getPath(), stream.getFD()));
+      }
+      if (firstTarget != null && areOneFile(firstTarget, stream.getFD())) {
+        return shareRelay(target);
+      }
+      firstTarget = stream.getFD();
+    }
     Relay relay = new Relay();
     relays.add(relay);
-    File file = asked.file();
-    if (file != null) {
-      var stream = new FileOutputStream(file, asked.type() == Redirect.Type.APPEND);
-      targets.put(relay, new Relay.Target(stream, stream, null));
-      files.add(new LocalExit.Output(file.getPath(), stream.getFD()));
-    } else if (asked.type() == Redirect.Type.INHERIT) {
-      targets.put(relay, new Relay.Target(log, () -> {}, null));
-    } else {
+    if (target == null) {
       toNext = relay;
+    } else {
+      targets.put(relay, target);
     }
     return relay.inlet();
+  }
+
+  /** One pipe keeps the output and the errors in their order. */
+  private Redirect shareRelay(Relay.Target second) {
+    Exits.shut(second.end());
+    return relays.get(0).inlet();
+  }
+
+  private static boolean areOneFile(FileDescriptor one, FileDescriptor other) {
+    try {
+      return Files.isSameFile(Path.of(Contents.pathTo(one)), Path.of(Contents.pathTo(other)));
+    } catch (IOException unknown) {
+      return false;
+    }
   }
 
   /** Takes and gives null if the child did not start. */
@@ -87,22 +150,30 @@ final class ChildStart {
       return null;
     }
     LocalExit exit = LocalExit.process(builder);
-    exit.started(child, files);
-    if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
-      exit.isBehind(input.getFD());
+    exit.started(child, files, input == null ? builder.redirectInput().file() : null);
+    if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream own) {
+      exit.isBehind(own.getFD());
     }
     try (Scope apart = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
       Feeder feeder = FEEDER.get();
-      if (feeder != null) {
-        feeder.exit.leadsTo(exit);
-        var input = child.getOutputStream();
-        feeder.relay.begin(feeder.child, feeder.exit, new Relay.Target(input, input, child));
+      FEEDER.remove();
+      if (input != null && fed != null) {
+        input.feed(fed, child, exit);
+      } else if (input != null && feeder != null) {
+        feeder.source.exit().leadsTo(exit);
+        feeder.relay.begin(feeder.source, input.leadTo(child, exit));
       }
-      FEEDER.set(toNext == null ? null : new Feeder(child, exit, toNext));
-      targets.forEach((relay, target) -> relay.begin(child, exit, target));
+      if (relays.isEmpty()) {
+        return child;
+      }
+      Relay.Source source = new Relay.Source(child, exit);
+      if (toNext != null) {
+        FEEDER.set(new Feeder(source, toNext));
+      }
+      targets.forEach((relay, target) -> relay.begin(source, target));
       return targets.isEmpty()
           ? child
-          : new RelayedChild(child, targets.keySet().stream().map(Relay::whole).toList());
+          : new RelayedChild(source, targets.keySet().stream().map(Relay::whole).toList());
     }
   }
 
@@ -116,6 +187,7 @@ final class ChildStart {
   }
 
   private void abandon() {
+    Stream.<Closeable>of(input, fed).filter(Objects::nonNull).forEach(Exits::shut);
     relays.forEach(Relay::close);
     targets.values().forEach(target -> Exits.shut(target.end()));
   }

@@ -49,7 +49,7 @@ public final class ChildWeaving implements Weaving {
       if (!builder.command().isEmpty()) {
         check(builder);
       }
-      ChildStart start = new ChildStart(redirects, builder.redirectErrorStream());
+      ChildStart start = new ChildStart(redirects, builder);
       return new @Nullable Object[] {start.redirects(), start};
     }
 

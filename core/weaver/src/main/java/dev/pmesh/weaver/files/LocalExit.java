@@ -16,6 +16,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.weaver.sockets.Backlog;
 import dev.pmesh.weaver.sockets.Replies;
 import java.io.Closeable;
+import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   private volatile @Nullable LocalExit next;
 
   /** The label of all that a running child has been given. */
-  private volatile @Nullable AtomicReference<Label> given;
+  private volatile ChildPipe.@Nullable Holdings given;
 
   private volatile @Nullable ProcessHandle child;
 
@@ -140,9 +140,9 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   }
 
   /** This thread has started the command, and may have put its data in the arguments. */
-  void started(Process run, List<Output> files) {
+  void started(Process run, List<Output> files, @Nullable File input) {
     outputs = List.copyOf(files);
-    given = ChildPipe.givenTo(run, new Replies(List.of(name), new LocalExit(name)));
+    given = ChildPipe.givenTo(run, input, new Replies(List.of(name), new LocalExit(name)));
     child = run.toHandle();
     Zone starter = Exits.uncheckedWriter();
     if (starter != null) {
@@ -151,8 +151,8 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   }
 
   /** A {@link Relay} has read some of this child's output. Throws if there is no lease. */
-  Label ofRelayedOutput() {
-    return ofUnreadOutput().join(Objects.requireNonNull(Objects.requireNonNull(given).get()));
+  Label ofRelayedOutput() throws IOException {
+    return ofUnreadOutput().join(Objects.requireNonNull(given).label());
   }
 
   void leadsTo(LocalExit further) {
@@ -197,9 +197,9 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
 
   /** What a child is given may come back through its pipes. */
   private void give(Label label) {
-    AtomicReference<Label> all = given;
-    if (all != null && !Objects.requireNonNull(all.get()).covers(label)) {
-      all.accumulateAndGet(label, Label::join);
+    ChildPipe.Holdings all = given;
+    if (all != null) {
+      all.add(label);
     }
   }
 

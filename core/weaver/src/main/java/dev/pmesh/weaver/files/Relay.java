@@ -21,6 +21,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * service's own code would, so it is labelled and checked under the policy of that moment.
  */
 final class Relay implements Closeable {
-  private static final int PIECE_BYTES = 64 << 10;
+  static final int PIECE_BYTES = 64 << 10;
 
   /** Linux lets no pipe grow beyond this, unless its administrator says so. */
   private static final int LARGEST_PIPE_BYTES = 1 << 20;
@@ -45,6 +46,26 @@ final class Relay implements Closeable {
    */
   record Target(OutputStream stream, Closeable end, @Nullable Process reader) {}
 
+  /** A child that has started. */
+  record Source(Process child, LocalExit exit, CompletableFuture<Void> ended) {
+    /**
+     * Not by {@link Process#onExit}: that needs the common pool, whose threads may all be waiting.
+     */
+    Source(Process child, LocalExit exit) {
+      this(child, exit, CompletableFuture.runAsync(() -> await(child), Watchdog.ROUNDS));
+    }
+
+    private static void await(Process child) {
+      while (child.isAlive()) {
+        try {
+          child.waitFor(1, TimeUnit.DAYS);
+        } catch (InterruptedException ignored) {
+          // The thread is the agent's own, and others wait for its word.
+        }
+      }
+    }
+  }
+
   Relay() throws IOException {
     pipe = Pipe.open();
   }
@@ -59,19 +80,20 @@ final class Relay implements Closeable {
     return whole;
   }
 
-  void begin(Process child, LocalExit from, Target target) {
+  void begin(Source source, Target target) {
     Exits.shut(pipe.sink());
-    Watchdog.ROUNDS.execute(() -> run(child, from, target));
+    Watchdog.ROUNDS.execute(() -> run(source, target));
   }
 
-  private void run(Process child, LocalExit from, Target target) {
+  private void run(Source source, Target target) {
+    Process child = source.child;
     boolean lost = true;
     try {
-      copy(child, from, target.stream);
+      copy(source, target.stream);
       lost = false;
     } catch (IOException e) {
       // A next child that wants no more, such as head, only breaks the pipe.
-      lost = target.reader == null || e.getCause() instanceof FlowException || !Exits.anyOpen();
+      lost = target.reader == null || isDenial(e);
       if (lost) {
         LoggerFactory.getLogger(Relay.class)
             .warn("Stopped the output of the child process {}: {}", child.pid(), e.getMessage());
@@ -88,19 +110,19 @@ final class Relay implements Closeable {
   }
 
   /** The child's offspring may keep the pipe open, and go on writing, long after it has ended. */
-  private void copy(Process child, LocalExit from, OutputStream to) throws IOException {
+  private void copy(Source source, OutputStream to) throws IOException {
     try (Selector ready = Selector.open()) {
       pipe.source().configureBlocking(false).register(ready, SelectionKey.OP_READ);
-      var unused = child.onExit().thenRun(ready::wakeup);
+      var unused = source.ended.thenRun(ready::wakeup);
       ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
       for (long sinceEnd = 0; ; ) {
-        boolean ended = !child.isAlive();
+        boolean ended = !source.child.isAlive();
         int count = pipe.source().read(piece.clear());
         if (count < 0) {
           return;
         }
         if (count > 0) {
-          pass(from, piece, to);
+          pass(source.exit, piece, to);
           sinceEnd += ended ? count : 0;
         }
         if (ended && (count == 0 || sinceEnd >= LARGEST_PIPE_BYTES)) {
@@ -122,20 +144,33 @@ final class Relay implements Closeable {
 
   /** With no lease, the command may have come to remember anything. So the child waits. */
   private static Label labelOf(LocalExit from) throws IOException {
-    for (Gate gate = Exits.lastGate(); gate != null && Exits.anyOpen(); gate = Exits.lastGate()) {
+    while (true) {
+      awaitLease();
       try {
-        if (!gate.hasLostLease()) {
-          return from.ofRelayedOutput();
-        }
+        return from.ofRelayedOutput();
       } catch (RefusedException ignored) {
         // The lease has just ended, or the roots cannot say what the command was sent.
+        Uninterruptibles.sleepUninterruptibly(LEASE_POLL);
+      }
+    }
+  }
+
+  static void awaitLease() throws IOException {
+    for (Gate gate = Exits.lastGate(); gate != null && Exits.anyOpen(); gate = Exits.lastGate()) {
+      if (!gate.hasLostLease()) {
+        return;
       }
       Uninterruptibles.sleepUninterruptibly(LEASE_POLL);
     }
     throw new IOException("the enforcer has closed");
   }
 
-  private static void kill(@Nullable Process child) {
+  /** Whether the guard failed a write to a child. Otherwise its pipe has broken. */
+  static boolean isDenial(IOException failure) {
+    return FlowException.behind(failure) != null || !Exits.anyOpen();
+  }
+
+  static void kill(@Nullable Process child) {
     if (child != null && child.isAlive()) {
       var offspring = child.descendants().toList();
       child.toHandle().destroyForcibly();

@@ -22,12 +22,12 @@ final class RelayedChild extends Process {
   private final CompletableFuture<Void> end;
   private final CountDownLatch running = new CountDownLatch(1);
 
-  RelayedChild(Process child, List<CompletableFuture<Boolean>> outputs) {
-    this.child = child;
+  RelayedChild(Relay.Source source, List<CompletableFuture<Boolean>> outputs) {
+    this.child = source.child();
     this.outputs = outputs;
     this.end =
         CompletableFuture.allOf(outputs.toArray(CompletableFuture<?>[]::new))
-            .runAfterBoth(child.onExit(), running::countDown);
+            .runAfterBoth(source.ended(), running::countDown);
     UNFINISHED.put(child.toHandle(), this);
     var unused = end.thenRun(() -> UNFINISHED.remove(child.toHandle()));
   }
