@@ -32,7 +32,10 @@ record Job(Scope apart, @Nullable Scope entry) implements AutoCloseable {
       return null;
     }
     try {
-      return enforcer.enter(route, given);
+      // Given on entry, its members would be taken for those of the route's own data.
+      Scope entry = enforcer.enter(route);
+      entry.zone().join(given, route);
+      return entry;
     } catch (FlowException denied) {
       return null;
     }

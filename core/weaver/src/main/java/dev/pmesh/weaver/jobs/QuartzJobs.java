@@ -11,8 +11,10 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.heap.DirectCall;
+import dev.pmesh.weaver.heap.Stamped;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.OpensScope;
 import dev.pmesh.weaver.runtime.Reflected;
@@ -22,6 +24,7 @@ import java.io.Serializable;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class QuartzJobs implements Weaving {
   private static final Mark DATA = new Mark(Label.PUBLIC, null);
+  private static final String MAP = "org.quartz.utils.DirtyFlagMap";
+  private static final String ORIGIN = "Quartz's jobs";
+  private static final Pattern PASSES_ON =
+      Pattern.compile("^java\\.|^org\\.quartz\\.(utils\\.|JobDataMap)");
   private static final String ROUTE = "scheduled";
   private static final Set<String> IMMUTABLE = Set.of("java.math", "java.time");
 
@@ -40,11 +47,19 @@ public final class QuartzJobs implements Weaving {
 
   @Override
   public void declare(Weaver weaver) {
-    weaver.advise("org.quartz.utils.DirtyFlagMap", namedOneOf("put", "putAll"), Put.class);
+    weaver.advise(MAP, namedOneOf("put", "putAll"), Put.class);
+    weaver.advise(MAP + "$DirtyFlagMapEntry", named("setValue"), Replace.class);
+    weaver.advise(
+        MAP, nameMatches("get.*|contains.*|remove|(entry|key)Set|values|clone"), Read.class);
     weaver.advise("org.quartz.core.JobRunShell", named("run"), Run.class);
     String scheduler = "org.quartz.core.QuartzScheduler";
     weaver.advise(
         scheduler, nameMatches("(add|trigger|(re)?schedule)(Jobs?|Calendar)"), Schedule.class);
+    weaver.advise(
+        scheduler,
+        nameMatches(
+            "get((Job|Trigger)(Keys|GroupNames)|JobDetail|Trigger(sOfJob)?|Calendar(Names)?|CurrentlyExecutingJobs)"),
+        LookUp.class);
     weaver.advise(scheduler, nameStartsWith("notifyJobStore"), Finish.class);
     String store = "org.quartz.impl.jdbcjobstore.JobStore";
     weaver.advise(
@@ -62,11 +77,57 @@ public final class QuartzJobs implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.AllArguments Object[] arguments) {
       Label label = Custody.ofResults();
+      Object value = arguments[arguments.length - 1];
       if (!DATA.settle().covers(label)
-          && Profile.isBare(arguments[arguments.length - 1])
+          && (value == null || Profile.isBare(value))
           && DirectCall.isOf("org.quartz.")) {
         DATA.join(label);
       }
+    }
+  }
+
+  static final class Replace {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) @Nullable Object value) {
+      if (Profile.isBare(value)) {
+        DATA.join(Custody.ofResults());
+      }
+    }
+  }
+
+  static final class Read {
+    /** The inner map has stamps if code has written to it by {@code getWrappedMap}. */
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.FieldValue("map") Map<?, ?> inner) {
+      DATA.join(Stamped.labelOf(inner));
+      raiseOutsider(DATA.settle());
+    }
+  }
+
+  static final class LookUp {
+    @Advice.OnMethodExit(inline = false)
+    static void exit() {
+      gain(all());
+    }
+  }
+
+  /** What Quartz reads for itself stays among its jobs. */
+  private static void raiseOutsider(Label label) {
+    if (!Custody.covers(label)
+        && !Callers.walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .filter(PASSES_ON.asPredicate().negate())
+                    .limit(1)
+                    .allMatch(caller -> caller.startsWith("org.quartz.")))) {
+      gain(label);
+    }
+  }
+
+  private static void gain(Label label) {
+    if (!Custody.covers(label)) {
+      Custody.gainOrKeep(label, ORIGIN);
     }
   }
 

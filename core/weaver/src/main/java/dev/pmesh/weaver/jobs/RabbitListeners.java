@@ -4,9 +4,18 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.internal.carry.Running;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 
@@ -17,6 +26,7 @@ import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 @AutoService(Weaving.class)
 public final class RabbitListeners implements Weaving {
   private static final String ROUTE = "listener";
+  private static final Duration POLL = Duration.ofMillis(50);
 
   @Override
   public void declare(Weaver weaver) {
@@ -31,7 +41,38 @@ public final class RabbitListeners implements Weaving {
   }
 
   private static Job delivery() {
+    Enforcer enforcer = Running.enforcer();
+    if (enforcer != null) {
+      awaitLeave(enforcer);
+    }
     return Job.begin(Custody.peek(), ROUTE, Label.PUBLIC);
+  }
+
+  /**
+   * The client fetches ahead, so the policy may have changed since the socket's check. To skip the
+   * message would lose it, as the broker may take it for delivered.
+   *
+   * @throws FlowException if the enforcer closes or the thread is interrupted first
+   */
+  private static void awaitLeave(Enforcer enforcer) {
+    Gate gate = enforcer.gate();
+    while (!Exits.isPublic(ofMessages(gate))) {
+      Denial denial = gate.tryCheck(ofMessages(gate), gate.self(), Qualifier.ROUTE.name(ROUTE), "");
+      if (denial == null) {
+        return;
+      }
+      do {
+        if (Running.enforcer() != enforcer || Thread.currentThread().isInterrupted()) {
+          throw Exits.outcome(denial);
+        }
+        LockSupport.parkNanos(POLL.toNanos());
+      } while (gate.hasLostLease()
+          || !gate.letsThrough(gate.lastPolicy(), ofMessages(gate), gate.self()));
+    }
+  }
+
+  private static Label ofMessages(Gate gate) {
+    return gate.floor().join(gate.lastPolicy().source(Qualifier.ROUTE, ROUTE).orElse(Label.PUBLIC));
   }
 
   static final class Dispatch {

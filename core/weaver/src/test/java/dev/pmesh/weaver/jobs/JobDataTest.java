@@ -48,7 +48,7 @@ class JobDataTest extends MeshFixture {
     }
   }
 
-  private static JobDetail add(Scheduler quartz, Object value) throws Exception {
+  static JobDetail add(Scheduler quartz, Object value) throws Exception {
     JobDataMap data = new JobDataMap(Map.of("value", value));
     JobDetail job = JobBuilder.newJob(Remembering.class).setJobData(data).storeDurably().build();
     quartz.addJob(job, false);

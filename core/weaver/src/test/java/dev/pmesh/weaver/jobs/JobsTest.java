@@ -1,5 +1,8 @@
 package dev.pmesh.weaver.jobs;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import dev.pmesh.weaver.MeshFixture;
 import java.util.concurrent.FutureTask;
@@ -48,6 +51,16 @@ class JobsTest extends MeshFixture {
       runAsJob(quartz, this::readReligion, this::assertHoldsReligion);
     } finally {
       quartz.shutdown();
+    }
+  }
+
+  @Test
+  void aJobsSourceIsNotTheDataOfAMemberWhoScheduledOne() throws Exception {
+    mesh.apply(POLICY + "consent: {ads: opt_out}\n");
+    mesh.withdraw(7, "ads");
+    try (Job job = Job.begin(Custody.NONE, "home", enforcer.consent().of(42))) {
+      assertBlocked(() -> sendTo("ads"));
+      assertThat(sendTo("ranker")).containsExactly("basics");
     }
   }
 }

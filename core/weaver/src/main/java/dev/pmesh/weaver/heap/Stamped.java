@@ -1,0 +1,17 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.policy.Label;
+
+/** For advice inside a library that copies an object, which leaves its stamps behind. */
+public final class Stamped {
+  private Stamped() {}
+
+  /** The label of all that woven code has stored in the object itself. */
+  public static Label labelOf(Object holder) {
+    Label all = Label.PUBLIC;
+    for (Stamp each = Stamps.ofAll(holder); each != null; each = each.next()) {
+      all = all.join(each.label());
+    }
+    return all;
+  }
+}
