@@ -3,7 +3,10 @@ package dev.pmesh.weaver.tracing;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Reflected;
 import java.lang.reflect.InvocationTargetException;
@@ -17,7 +20,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Spans or log records with the same categories, which leave or are blocked together. */
+/** Spans or log records that may go to the same places, and leave or are blocked together. */
 final class Batch {
   private static final ThreadLocal<@Nullable Batch> EXPORTING = new ThreadLocal<>();
 
@@ -25,17 +28,34 @@ final class Batch {
   private Label label = Label.PUBLIC;
   private volatile BooleanSupplier over = () -> false;
 
+  private record Reach(Label categories, List<Target> consented) {}
+
   /** An item with no mark was wrapped or copied by a processor, and may hold anything. */
   static Collection<Batch> split(Gate gate, Collection<?> items) {
-    Map<Label, Batch> batches = new LinkedHashMap<>();
+    Policy policy = gate.lastPolicy();
+    List<Target> sinks = items.size() > 1 ? needingConsent(gate, policy) : List.of();
+    Map<Reach, Batch> batches = new LinkedHashMap<>();
     for (Object item : items) {
       Mark mark = Mark.find(item);
       Label label = mark == null ? gate.everHeld() : mark.settle();
-      Batch batch = batches.computeIfAbsent(label.withoutSubjects(), first -> new Batch());
+      List<Target> open = sinks.stream().filter(sink -> gate.allows(policy, label, sink)).toList();
+      Batch batch =
+          batches.computeIfAbsent(new Reach(label.withoutSubjects(), open), first -> new Batch());
       batch.items.add(item);
       batch.label = batch.label.join(label);
     }
     return batches.values();
+  }
+
+  /** Only the exporter knows where it sends, so each such sink may be its collector. */
+  private static List<Target> needingConsent(Gate gate, Policy policy) {
+    return !policy.consent().isUsed()
+        ? List.of()
+        : policy.rules().destinations().names().stream()
+            .filter(name -> policy.destination(name).kind() == Kind.SINK)
+            .filter(name -> policy.consent().screen(List.of(policy.destination(name))).isNeeded())
+            .map(gate::target)
+            .toList();
   }
 
   /** The one that this thread is handing to an exporter. */

@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.tracing;
 
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -34,10 +35,24 @@ public final class Spans implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     var writes = nameMatches("(set|add|record|update)[A-Z].*").and(not(isStatic()));
+    var reads =
+        nameMatches("get(\\w*Attributes?|\\w*Name|Body\\w*|SeverityText)|toString").and(isPublic());
     for (String type : List.of("trace.SdkSpan", "logs.SdkReadWriteLogRecord")) {
       weaver.advise(SDK + type, isConstructor(), Make.class);
       weaver.advise(SDK + type, writes, Futures.Give.class);
       weaver.advise(SDK + type, nameMatches("to(Span|LogRecord)Data"), Export.class);
+      weaver.adviseIfPresent(SDK + type, reads, Read.class);
+    }
+    weaver.adviseIfPresent(SDK + "logs.ExtendedSdkReadWriteLogRecord", writes, Futures.Give.class);
+    weaver.adviseIfPresent(SDK + "logs.ExtendedSdkReadWriteLogRecord", reads, Read.class);
+    for (String builder :
+        List.of(
+            "trace.SdkSpanBuilder",
+            "logs.SdkLogRecordBuilder",
+            "logs.ExtendedSdkLogRecordBuilder")) {
+      weaver.adviseIfPresent(SDK + builder, isConstructor(), Make.class);
+      weaver.adviseIfPresent(SDK + builder, writes, Futures.Give.class);
+      weaver.adviseIfPresent(SDK + builder, nameMatches("startSpan|emit"), Build.class);
     }
     weaver.adviseIfPresent(
         SDK + "logs.ExtendedSdkReadWriteLogRecord", named("toLogRecordData"), Export.class);
@@ -106,6 +121,23 @@ public final class Spans implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object span) {
       Mark.give(span);
+    }
+  }
+
+  static final class Read {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object span) {
+      Mark.takeOnThread(span, ORIGIN);
+    }
+  }
+
+  /** What is made, and the samplers and processors that see it, have the builder's label. */
+  static final class Build extends OpensScope {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(@Advice.This Object builder) {
+      Object scope = Mark.lacking(builder) == null ? null : End.enter();
+      Mark.takeOnThread(builder, ORIGIN);
+      return scope;
     }
   }
 

@@ -66,12 +66,7 @@ class CollectorTest {
 
   @Test
   void aCollectorGetsAllSpansButTheForbiddenOnes() {
-    var exporter =
-        OtlpHttpSpanExporter.builder()
-            .setEndpoint("http://" + address)
-            .setTimeout(Duration.ofMinutes(1))
-            .build();
-    var batches = BatchSpanProcessor.builder(exporter).setScheduleDelay(Duration.ofMillis(100));
+    var batches = BatchSpanProcessor.builder(exporter()).setScheduleDelay(Duration.ofMillis(100));
     try (var tracing = SdkTracerProvider.builder().addSpanProcessor(batches.build()).build()) {
       assertThat(exported(tracing)).containsExactlyInAnyOrder("nearby", "home");
       assertThat(app.mesh.audit()).isNotEmpty();
@@ -85,14 +80,11 @@ class CollectorTest {
 
   @Test
   void aWrappedSpanHasAllThatTheProcessHasHeld() {
-    var exporter =
-        OtlpHttpSpanExporter.builder()
-            .setEndpoint("http://" + address)
-            .setTimeout(Duration.ofMinutes(1))
-            .build();
     try (var tracing = SdkTracerProvider.builder().build();
         var batches =
-            BatchSpanProcessor.builder(exporter).setScheduleDelay(Duration.ofMillis(100)).build()) {
+            BatchSpanProcessor.builder(exporter())
+                .setScheduleDelay(Duration.ofMillis(100))
+                .build()) {
       for (String route : List.of("nearby", "faith")) {
         try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
             Scope request = app.enforcer.enter(route)) {
@@ -109,6 +101,35 @@ class CollectorTest {
         assertThat(names).isEqualTo(route.equals("faith") ? List.of() : List.of(route));
       }
     }
+  }
+
+  @Test
+  void aWithdrawalWithholdsOnlyThatMembersSpans() {
+    app.mesh.apply(
+        GuardedProcess.policy("net:" + address, "ads" + STATELESS) + "consent: {ads: opt_out}\n");
+    var batches =
+        BatchSpanProcessor.builder(exporter())
+            .setScheduleDelay(Duration.ofDays(1))
+            .setExporterTimeout(Duration.ofMinutes(1));
+    try (var tracing = SdkTracerProvider.builder().addSpanProcessor(batches.build()).build()) {
+      for (int member = 1; member <= 3; member++) {
+        try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+            Scope request = app.enforcer.enter("nearby", app.enforcer.consent().of(member))) {
+          tracing.get("server").spanBuilder("<<" + member + ">>").startSpan().end();
+        }
+      }
+      app.mesh.withdraw(2, "ads");
+      tracing.shutdown().join(1, TimeUnit.MINUTES);
+    }
+    collector.toHandle().destroy();
+    assertThat(arrived.lines()).containsExactlyInAnyOrder("1", "3");
+  }
+
+  private OtlpHttpSpanExporter exporter() {
+    return OtlpHttpSpanExporter.builder()
+        .setEndpoint("http://" + address)
+        .setTimeout(Duration.ofMinutes(1))
+        .build();
   }
 
   private static ReadableSpan span(SdkTracerProvider tracing, String name) {

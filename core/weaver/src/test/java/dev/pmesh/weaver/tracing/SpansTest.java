@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.MeshFixture;
+import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanBuilder;
 import io.opentelemetry.sdk.common.CompletableResultCode;
+import io.opentelemetry.sdk.logs.LogRecordProcessor;
+import io.opentelemetry.sdk.logs.SdkLoggerProvider;
+import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.SpanProcessor;
 import io.opentelemetry.sdk.trace.data.SpanData;
@@ -20,6 +25,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SpansTest extends MeshFixture {
@@ -70,5 +77,58 @@ class SpansTest extends MeshFixture {
   @Test
   void aServersThreadHasThemOnlyWhileItExports() throws Exception {
     assertExportsWithTheLabel(SimpleSpanProcessor.create(exporter));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"attribute", "attributes", "name", "text", "builder"})
+  void whatIsTakenFromASpanOrItsBuilderHasItsLabel(String way) throws Exception {
+    try (SdkTracerProvider tracing =
+        SdkTracerProvider.builder()
+            .addSpanProcessor(SimpleSpanProcessor.create(exporter))
+            .build()) {
+      for (boolean reads : List.of(false, true)) {
+        SpanBuilder builder = tracing.get("server").spanBuilder("edit");
+        Span first = builder.startSpan();
+        request(
+            () -> {
+              String value = reads ? readReligion() : "weather";
+              if (way.equals("builder")) {
+                builder.setAttribute("value", value);
+              } else {
+                first.setAttribute("value", value).updateName(value);
+              }
+            });
+        request(
+            () -> builder.setAttribute("copy", read((ReadableSpan) first, way)).startSpan().end());
+        request(() -> assertThat(exported.get().covers(religion)).isEqualTo(reads));
+      }
+    }
+  }
+
+  private static String read(ReadableSpan span, String way) {
+    return switch (way) {
+      case "attribute" -> String.valueOf(span.getAttribute(AttributeKey.stringKey("value")));
+      case "attributes" -> span.getAttributes().toString();
+      case "name" -> span.getName();
+      case "text" -> span.toString();
+      default -> "";
+    };
+  }
+
+  @Test
+  void aLogRecordHasTheLabelOfItsBuilder() throws Exception {
+    LogRecordProcessor noting =
+        (context, record) -> {
+          assertThat(record.getBodyValue()).isNotNull();
+          exported.set(Custody.held());
+        };
+    try (var logs = SdkLoggerProvider.builder().addLogRecordProcessor(noting).build()) {
+      for (boolean reads : List.of(false, true)) {
+        var builder = logs.get("server").logRecordBuilder();
+        request(() -> builder.setBody(reads ? readReligion() : "weather"));
+        builder.emit();
+        request(() -> assertThat(exported.get().covers(religion)).isEqualTo(reads));
+      }
+    }
   }
 }
