@@ -2,6 +2,7 @@ package dev.pmesh.enforcer;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pmesh.enforcer.internal.carry.SharedZone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.concurrent.atomic.AtomicReference;
@@ -102,6 +103,7 @@ final class Zoneless {
     Zone zone = shared;
     if (zone == null) {
       zone = gate.open(Label.PUBLIC, ORIGIN, null);
+      SharedZone.opened(zone);
       shared = zone;
     }
     return zone;

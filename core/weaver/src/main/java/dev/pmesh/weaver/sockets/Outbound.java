@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.enforcer.internal.carry.SharedZone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.io.Closeable;
@@ -102,7 +103,8 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
 
   @Override
   public void afterRead(Closeable socket, boolean blocking) throws SocketException {
-    replies.fromSocket(socket, blocking && Exits.zone() != null);
+    Zone zone = blocking ? Exits.zone() : null;
+    replies.fromSocket(socket, zone != null && !SharedZone.is(zone));
   }
 
   private String explain(FlowException denied) {

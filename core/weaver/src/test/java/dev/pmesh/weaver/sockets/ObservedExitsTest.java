@@ -140,4 +140,20 @@ class ObservedExitsTest {
       assertThat(sealed.open()).isEqualTo(FAITH);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplyThatIsReadOutsideARequestMayBeForAny(boolean inRequest) throws Exception {
+    app.withFaith(this::call);
+    if (inRequest) {
+      app.labelAfter(this::call);
+    } else {
+      try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+        // As any use of an adapter does, this binds the zone that all such work shares.
+        assertThat(app.enforcer.gate().zone()).isNotNull();
+        call();
+      }
+    }
+    assertThat(app.labelAfter(() -> {}).covers(app.mesh.label("religion"))).isEqualTo(!inRequest);
+  }
 }
