@@ -8,6 +8,8 @@ import jakarta.servlet.Filter;
 import java.util.EnumSet;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.factory.DisposableBean;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
@@ -16,7 +18,9 @@ import org.springframework.boot.web.server.ConfigurableWebServerFactory;
 import org.springframework.boot.web.server.Ssl;
 import org.springframework.boot.web.server.WebServer;
 import org.springframework.boot.web.server.WebServerFactoryCustomizer;
+import org.springframework.boot.web.servlet.AbstractFilterRegistrationBean;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.boot.web.servlet.ServletContextInitializerBeans;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Conditional;
@@ -44,6 +48,22 @@ public final class WebGuards {
     @Bean
     FilterRegistrationBean<RefusedRequests> pmeshRefusedRequests() {
       return new First<>(new RefusedRequests(), 1);
+    }
+
+    @Bean
+    @Lazy(false)
+    SmartInitializingSingleton pmeshFilterIsFirst(ListableBeanFactory beans) {
+      return () -> {
+        for (var each : new ServletContextInitializerBeans(beans)) {
+          if (each instanceof AbstractFilterRegistrationBean<?> first && first.isEnabled()) {
+            Preconditions.checkState(
+                first instanceof First,
+                "the filter %s would see requests before the mesh has checked them: give it an order after Ordered.HIGHEST_PRECEDENCE",
+                first.getFilterName());
+            return;
+          }
+        }
+      };
     }
 
     /** Spring sorts this before the application's own, even those of the highest precedence. */
