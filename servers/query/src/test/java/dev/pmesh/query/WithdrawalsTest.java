@@ -44,6 +44,22 @@ class WithdrawalsTest extends OnEngine {
     }
   }
 
+  @Test
+  void aSettingIsNotOfTheMembersWhomItsConnectionReadBefore() throws Exception {
+    mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + POLICY);
+    Enforcer targeter = mesh.enforcer("targeter");
+    try (QueryClient client = QueryClient.connect(targeter, "query", addresses());
+        Scope zone = targeter.enter("job")) {
+      var unused =
+          targeter.subZone(
+              () ->
+                  client.query(
+                      "SELECT id FROM members WHERE id > 1 ORDER BY id", row -> row.getInt(1)));
+      mesh.withdraw(2, "ads");
+      assertThat(client.query("SHOW TimeZone", row -> row.getString(1))).hasSize(1);
+    }
+  }
+
   @AfterEach
   void grantAgain() {
     List.of(2, 3, 4).forEach(member -> mesh.grant(member, "ads"));

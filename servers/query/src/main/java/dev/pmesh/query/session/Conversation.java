@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.query.wire.Budget;
+import dev.pmesh.query.wire.Labels;
 import dev.pmesh.query.wire.Replies;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Tokens;
@@ -233,6 +234,9 @@ final class Conversation {
   private void setting(Command command) throws SQLException {
     transaction.requireHealthy();
     if (command.returnsRows()) {
+      if (!client.isPlain()) {
+        replies.status(Labels.MEMBERS, "");
+      }
       replies.row(
           new byte[][] {
             settings.get(settings.shown(command.tokens())).getBytes(StandardCharsets.UTF_8)
