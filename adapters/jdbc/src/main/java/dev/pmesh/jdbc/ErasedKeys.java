@@ -5,68 +5,79 @@ import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Removes the tombstones that erasures have listed. A query which began before an erasure still
- * needs them for the labels of its rows, so this waits for a table's readers, on standbys too.
+ * needs them for the labels of its rows, so this waits for a table's readers. It takes no lock,
+ * which would stop a standby's replay. Readers there notice the removal, and run again.
  */
 final class ErasedKeys {
   private static final String DUE =
-      "SELECT DISTINCT c.oid::regclass FROM pmesh.erasing JOIN pmesh.tables ON id = tbl JOIN pg_class c ON c.oid = rel";
+      """
+      SELECT c.oid::regclass, array_agg(slot ORDER BY slot, e.key), array_agg(e.key ORDER BY slot, e.key),
+        bool_or(NOT pmesh.covers(floor || ',-,EAA', label))
+      FROM pmesh.erasing e LEFT JOIN pmesh.tombstones USING (tbl, slot, key)
+      JOIN pmesh.tables ON id = tbl JOIN pg_class c ON c.oid = rel GROUP BY 1""";
 
-  /** With no lock, only those that say no more than every read carries. */
+  private static final String READERS =
+      """
+      SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
+      WHERE datname = current_database() AND relation = ?::regclass
+        AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')""";
+
   private static final String REMOVE =
       """
       WITH done AS (
-        DELETE FROM pmesh.erasing e USING pmesh.tables t WHERE t.id = e.tbl AND rel = ?::regclass AND (? OR NOT EXISTS (
-          SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot, g.key) = (e.tbl, e.slot, e.key)
-            AND NOT pmesh.covers(floor || ',-,EAA', label)))
-        RETURNING e.*)
+        DELETE FROM pmesh.erasing WHERE tbl = (SELECT id FROM pmesh.tables WHERE rel = ?::regclass)
+          AND (slot, key) IN (SELECT * FROM unnest(?::int8[], ?::int8[])) RETURNING *)
       DELETE FROM pmesh.tombstones WHERE (tbl, slot, key) IN (TABLE done)""";
 
-  /** Guards queue behind a wait for the lock, so each is short, and as long a pause follows. */
-  private static final Duration WAIT = Duration.ofMillis(500);
+  private static final String TELL_STANDBYS =
+      "SELECT setval('pmesh.last_removal', pg_current_xact_id()::text::int8) WHERE ?";
 
-  private static final int TRIES = 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(50);
+
+  /** One table's. They are {@code labelled} if they say more than every read of it carries. */
+  private record Due(String table, String slots, String keys, boolean labelled) {}
 
   private ErasedKeys() {}
 
   /** Gives the tables that stayed in use. The next erasure sees to those. */
   static List<String> remove(Connection operator) throws SQLException {
-    for (String table : Queries.run(operator, DUE)) {
-      Locks.briefly(operator, () -> Queries.run(operator, REMOVE, table, false));
-    }
-    for (int tries = 0; tries < TRIES; ) {
-      List<String> due = Queries.run(operator, DUE);
-      if (due.isEmpty()) {
-        return due;
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    List<String> inUse = new ArrayList<>();
+    for (Due due :
+        Queries.list(
+            operator,
+            DUE,
+            row ->
+                new Due(row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)))) {
+      if (due.labelled && !readersEnd(operator, due.table, deadline)) {
+        inUse.add(due.table);
+      } else {
+        Locks.briefly(
+            operator,
+            () -> {
+              Queries.run(operator, TELL_STANDBYS, due.labelled);
+              return Queries.run(operator, REMOVE, due.table, due.slots, due.keys);
+            });
       }
-      for (String table : due) {
-        if (!tryRemoving(operator, table)) {
-          tries++;
-          Uninterruptibles.sleepUninterruptibly(WAIT);
-        }
-      }
     }
-    return Queries.run(operator, DUE);
+    return inUse;
   }
 
-  private static boolean tryRemoving(Connection operator, String table) throws SQLException {
-    String lock = "SET LOCAL lock_timeout = %d; LOCK %s".formatted(WAIT.toMillis(), table);
-    try {
-      Queries.inTransaction(
-          operator,
-          () -> {
-            Queries.run(operator, lock);
-            return Queries.run(operator, REMOVE, table, true);
-          });
-      return true;
-    } catch (SQLException e) {
-      if ("55P03".equals(e.getSQLState())) {
-        return false;
-      }
-      throw e;
+  private static boolean readersEnd(Connection operator, String table, long deadline)
+      throws SQLException {
+    Set<String> earlier = new HashSet<>(Queries.run(operator, READERS, table));
+    while (!earlier.isEmpty() && System.nanoTime() - deadline < 0) {
+      Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
+      earlier.retainAll(Queries.run(operator, READERS, table));
     }
+    return earlier.isEmpty();
   }
 }

@@ -67,6 +67,13 @@ record ListedTables(Map<Table, Whose> tables, List<String> problems) {
 
   private void add(Table table, String column, Policy policy) {
     Whose whose = Whose.of(policy, table);
+    if (table.id() != 0
+        && table
+            .subject(policy)
+            .filter(Set.of(Consent.NONE, Consent.AGGREGATES)::contains)
+            .isPresent()) {
+      return;
+    }
     if (table.id() == 0) {
       problems.add(
           "%s is under subjects, but %s".formatted(table.name(), table.relation().unreadable()));

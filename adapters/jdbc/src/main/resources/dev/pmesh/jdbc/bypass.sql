@@ -170,7 +170,8 @@ BEGIN
       WHEN TG_OP = 'INSERT' THEN pmesh.inserted(TG_RELID)
       ELSE concat(pmesh.keep_label(TG_RELID, OLD, NEW), pmesh.look_up_change(TG_RELID, OLD, NEW)) END;
   ELSE
-    unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL) || set_config('pmesh.plain', '', true);
+    unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL) || set_config('pmesh.plain', '', true)
+      || set_config('pmesh.filing', '', true);
   END IF;
   RETURN NEW;
 END $$;

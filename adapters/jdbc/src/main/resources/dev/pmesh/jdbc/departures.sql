@@ -23,6 +23,13 @@ END $$;
 -- The tombstones that an erasure has yet to remove.
 CREATE TABLE IF NOT EXISTS pmesh.erasing (tbl int, slot bigint, key bigint, PRIMARY KEY (tbl, slot, key));
 
+-- The last transaction that removed some. It cannot wait for a standby's readers, so they watch this.
+CREATE SEQUENCE IF NOT EXISTS pmesh.last_removal;
+
+CREATE OR REPLACE FUNCTION pmesh.removal() RETURNS text
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT concat(pg_sequence_last_value('pmesh.last_removal')) $$;
+
 -- Leaves a tombstone for a row that is deleted or gets another key. A query that still sees the row
 -- looks for its label on a later snapshot.
 CREATE OR REPLACE FUNCTION pmesh.keep_label(part regclass, was anyelement, now anyelement) RETURNS text
@@ -30,15 +37,19 @@ LANGUAGE plpgsql AS $$
 DECLARE
   own int;
   place record;
-  filing text;
+  -- Kept for the statement, whose end clears the setting.
+  query text := concat(current_setting('pmesh.filing', true));
+  head text := format('/* %s */', part::oid);
 BEGIN
   SELECT id INTO own FROM pmesh.tables WHERE rel = part AND NOT pmesh.covers(floor || ',-,EAA', was.pmesh_label);
-  filing := CASE WHEN FOUND THEN pmesh.filing(part, '$1') END;
-  IF filing IS NULL THEN
+  IF own IS NOT NULL AND NOT starts_with(query, head) THEN
+    query := set_config('pmesh.filing', concat(head, 'SELECT slot::int8, key::int8, ($2).pmesh_label IS NOT NULL AND (slot, key) = ('
+      || pmesh.filing(part, '$2') || ') AS stays FROM (SELECT ' || pmesh.filing(part, '$1') || ') filed (slot, key)'), true);
+  END IF;
+  IF own IS NULL OR query = head THEN
     RETURN NULL;
   END IF;
-  EXECUTE format('SELECT slot::int8, key::int8, ($2).pmesh_label IS NOT NULL AND (slot, key) = (%s) AS stays
-    FROM (SELECT %s) filed (slot, key)', pmesh.filing(part, '$2'), filing) INTO place USING was, now;
+  EXECUTE query INTO place USING was, now;
   IF NOT place.stays THEN
     PERFORM pmesh.bury(own, place.slot, place.key, was.pmesh_label, was.pmesh_label);
     INSERT INTO pmesh.erasing SELECT own, place.slot, place.key

@@ -88,6 +88,17 @@ class ErasureTest extends OnOwnDatabase {
   }
 
   @Test
+  void oneThatHasLostTheColumnCanBeListedAsNobodys() throws SQLException {
+    create(HERS);
+    site.create("ALTER TABLE t_hers RENAME TO t_totals; ALTER TABLE t_totals DROP id");
+    assertFails("55000", () -> erase("2"));
+
+    site.mesh.apply(POLICY.replace("subjects: {", "subjects: {t_totals: none, "));
+
+    assertThat(erase("3")).containsOnlyKeys("members");
+  }
+
+  @Test
   void aPartitionThatIsAttachedAgainDoesNotBringHerBack() throws SQLException {
     create(IN_PARTS);
     unguarded("ALTER TABLE t_hers DETACH PARTITION t_old");

@@ -131,6 +131,44 @@ class StandbyReadsTest {
     }
   }
 
+  @Test
+  void anErasureNeitherStopsTheStandbyNorUnlabelsAQueryThere() throws Exception {
+    site.create("CREATE TABLE t_hers (id int PRIMARY KEY)");
+    site.mesh.apply("consent: {product: opt_out}\nsubjects: {t_hers: id}\n" + Site.POLICY);
+    site.write("INSERT INTO t_hers VALUES (1)");
+    site.write("INSERT INTO t_hers VALUES (2)", "religion");
+    try (Connection slow = connect();
+        Connection other = connect()) {
+      Future<Site.Answer> read;
+      try (Connection delay = standby.admin();
+          Connection operator = site.operator()) {
+        Site.run(delay, "SELECT pg_advisory_lock(1)");
+        read =
+            site.inBackground(
+                () -> {
+                  try (Scope zone = site.enter("app")) {
+                    return new Site.Answer(
+                        Site.run(
+                            slow,
+                            "SELECT id, pg_advisory_xact_lock(1) FROM t_hers WHERE id BETWEEN 1 AND 9"),
+                        site.zoneLabel());
+                  }
+                });
+        Site.patiently()
+            .until(
+                () ->
+                    read.isDone()
+                        || !Site.run(
+                                delay,
+                                "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+                            .isEmpty());
+        new Erasure(operator, site.mesh.policy()).erase("2", "ops", record -> {});
+        assertThat(body(other)).hasSize(1);
+      }
+      assertThat(read.get()).isEqualTo(new Site.Answer(List.of("1|"), List.of()));
+    }
+  }
+
   private static List<String> body(Connection reader) throws SQLException {
     try (Scope zone = site.enter("app")) {
       return Site.run(reader, "SELECT body FROM notes WHERE id = 1");

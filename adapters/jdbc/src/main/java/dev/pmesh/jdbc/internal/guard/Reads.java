@@ -14,6 +14,7 @@ import java.util.Map;
 
 /** Runs queries, and finds the labels of their rows in the cheapest way that is complete. */
 record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
+  private static final String REMOVAL = "SELECT pmesh.removal()";
 
   Outcome run() throws SQLException {
     Lookup lookup = plan.lookup();
@@ -63,6 +64,12 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
     boolean streamed =
         runner.streams() && !plan.analysis().locking() && (keys < 0 || keys > runner.fetchSize);
     boolean covered = seemsCovered();
+    // An erasure cannot wait for a standby's readers, and may take tombstones from under the probe.
+    List<String> removal =
+        session.isOnStandby()
+                && footprint.inputs().stream().anyMatch(input -> input.range() != null)
+            ? session.transaction().beforeItBegins(() -> session.own().run(REMOVAL))
+            : List.of();
     Sql full =
         !covered && !streamed && keys > 0 && plan.isKeyed() && !plan.analysis().locking()
             ? plan.full().sql()
@@ -85,6 +92,10 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
       Runner.Probed both = runner.probedQuery(plan.bare(), footprint, parameters);
       rows = both.rows();
       labels.addList(both.labels());
+    }
+    if (!removal.isEmpty()
+        && !removal.containsAll(session.own().run(REMOVAL + " WHERE NOT pmesh.keeps_snapshot()"))) {
+      throw Stop.STALE.exception();
     }
     return delivered(rows, labels);
   }

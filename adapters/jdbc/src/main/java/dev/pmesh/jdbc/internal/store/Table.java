@@ -356,8 +356,8 @@ public final class Table {
   }
 
   /**
-   * Its entry under {@code subjects}, by any name that it has had. An entry with a column goes
-   * before the others, and gives that column's present name.
+   * Its entry under {@code subjects}, by any name that it has had. An entry with one of its columns
+   * goes before the others, and gives that column's present name.
    */
   public Optional<String> subject(Policy policy) {
     List<String> entries =
@@ -371,9 +371,7 @@ public final class Table {
             .filter(by -> !by.equals(Consent.NONE) && !by.equals(Consent.AGGREGATES))
             .toList();
     return Streams.concat(
-            columns.stream().filter(relation.columnNames()::contains),
-            columns.stream(),
-            entries.stream())
+            columns.stream().filter(relation.columnNames()::contains), entries.stream())
         .findFirst();
   }
 
