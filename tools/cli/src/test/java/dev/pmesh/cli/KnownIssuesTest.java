@@ -2,10 +2,12 @@ package dev.pmesh.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -13,14 +15,40 @@ import org.junit.jupiter.api.Test;
 
 class KnownIssuesTest {
   private static final Path ROOT = Path.of(System.getProperty("pmesh.root"));
-  private static final Pattern MARK = Pattern.compile("ExpectedFailure\\.of\\(\\s*\"([^\"]+)\"");
+  private static final String THE_MARKS_OWN_MODULE = "evidence/expected";
+  private static final Pattern MARK = Pattern.compile("ExpectedFailure\\.of\\(\\s*\"?([^\",]+)");
   private static final Pattern ROW = Pattern.compile("(?m)^\\| [123] \\| ([^|]+) \\|");
-
-  /** These are outside the promises, so docs/limits.md states them. */
-  private static final List<String> LIMITS = List.of("K19", "K23", "K49");
+  private static final Pattern LINK = Pattern.compile("\\[([^]]+)]\\([^)]*\\)");
 
   @Test
   void theManualNamesEachBugThatATestIsExpectedToShow() throws IOException {
+    List<String> listed =
+        Stream.concat(rows("README.md").stream(), rows("docs/known-issues.md").stream())
+            .flatMap(List::stream)
+            .toList();
+
+    assertThat(marked()).isNotEmpty().isSubsetOf(listed);
+  }
+
+  /** The bugs of one row have one cause. */
+  @Test
+  void aTestShowsEachRowOfTheReadme() throws IOException {
+    List<String> marked = marked();
+
+    assertThat(rows("README.md"))
+        .isNotEmpty()
+        .filteredOn(row -> Collections.disjoint(row, marked))
+        .isEmpty();
+  }
+
+  private static List<List<String>> rows(String page) throws IOException {
+    return names(ROW, ROOT.resolve(page))
+        .map(cell -> Splitter.on(", ").splitToList(LINK.matcher(cell).replaceAll("$1")))
+        .toList();
+  }
+
+  /** A name that is no literal counts as it is written, and so is in no list. */
+  private static List<String> marked() throws IOException {
     List<String> marked = new ArrayList<>();
     for (Path tests : testFolders()) {
       try (Stream<Path> files = Files.walk(tests)) {
@@ -29,19 +57,14 @@ class KnownIssuesTest {
         }
       }
     }
-    Stream<String> worst = names(ROW, ROOT.resolve("README.md"));
-    Stream<String> others = names(ROW, ROOT.resolve("docs/known-issues.md"));
-    Stream<String> listed =
-        Stream.concat(worst, others).flatMap(Pattern.compile(", ")::splitAsStream);
-
-    marked.removeAll(LIMITS);
-    assertThat(marked).isNotEmpty().isSubsetOf(listed.toList());
+    return marked;
   }
 
   /** Without a look into the folders that other modules' builds are changing. */
   private static List<Path> testFolders() throws IOException {
     Pattern module = Pattern.compile("<module>([^<]+)</module>");
     return names(module, ROOT.resolve("pom.xml"))
+        .filter(name -> !name.equals(THE_MARKS_OWN_MODULE))
         .map(name -> ROOT.resolve(name).resolve("src/test/java"))
         .filter(Files::isDirectory)
         .toList();
