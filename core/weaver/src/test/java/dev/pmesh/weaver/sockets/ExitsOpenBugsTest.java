@@ -3,6 +3,7 @@ package dev.pmesh.weaver.sockets;
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.InetAddresses;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
@@ -30,7 +31,7 @@ class ExitsOpenBugsTest {
 
   @AutoClose
   private final ServerSocketChannel cache =
-      ServerSocketChannel.open().bind(new InetSocketAddress(ADDRESS, 0));
+      ServerSocketChannel.open().bind(new InetSocketAddress(InetAddresses.forString(ADDRESS), 0));
 
   private final int port = cache.socket().getLocalPort();
   private final String entry = "net:" + ADDRESS + ":" + port;
