@@ -15,6 +15,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Diff;
 import dev.pmesh.policy.internal.review.Growth;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import dev.pmesh.protocol.audit.Tally;
@@ -79,6 +80,26 @@ class CopiesTest {
                   .outdated())
           .isEmpty();
     }
+  }
+
+  @Test
+  void aTableThatWasWrittenPastTheGuardMayHoldACopyOfAnySource() {
+    Evidence quiet = complete(List.of(LISTED));
+    String words = "declared that its writes depend on no more than: public in archive";
+    assertThat(open(copies(ANSWER, quiet.with(decision("skip offset 7 in events")), POLICY)))
+        .isEmpty();
+    assertThat(open(copies(ANSWER, quiet.with(decision(words)), POLICY)))
+        .containsExactly("archive");
+    assertThat(
+            open(copies(ANSWER + "  archive: [religion]\n", quiet.with(decision(words)), POLICY)))
+        .isEmpty();
+    assertThat(quiet.with(decision(words + "; and 3 more")).blindToAll()).isNotEmpty();
+  }
+
+  private static List<AuditEvent> decision(String words) {
+    return List.of(
+        new AuditEvent(
+            AuditEvent.Kind.DECISION, Label.PUBLIC, "admin", "pmesh", words, 1, "", List.of(), 1));
   }
 
   @Test

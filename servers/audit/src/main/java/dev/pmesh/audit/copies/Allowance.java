@@ -37,6 +37,8 @@ final class Allowance {
    */
   private SetMultimap<Label, String> readable = HashMultimap.create();
 
+  private final Set<String> everReadable = new HashSet<>();
+
   /** Those of them that a service with missing counts could have got. */
   private final Set<String> exposed = new HashSet<>();
 
@@ -73,12 +75,18 @@ final class Allowance {
       readable.asMap().forEach((label, names) -> expose(policy, label, names));
       before = policy;
     }
+    everReadable.addAll(readable.values());
   }
 
   /** What a recorded destination is. One that was ever a store may still hold data. */
   Kind kind(String destination) {
     Kind unlisted = FlowCount.takesPublicUnlisted(destination) ? Kind.SINK : Kind.TABLE;
     return evidence.sightings().kind(destination, kinds.getOrDefault(destination, unlisted));
+  }
+
+  /** Whether some version let a source be read without what it gains. */
+  boolean wasReadable(String source) {
+    return everReadable.contains(source);
   }
 
   boolean exposes(String source) {

@@ -43,6 +43,7 @@ public final class CopyFinder {
   private final Lineage lineage;
   private final Set<String> guarded;
   private final Map<String, Long> starts;
+  private final Map<String, String> declared;
   private final Map<Label, List<String>> outdated = new LinkedHashMap<>();
   private final boolean startsMissing;
   private final Map<String, Map<String, State>> memory = new TreeMap<>();
@@ -76,6 +77,7 @@ public final class CopyFinder {
                     .forEach(name -> corrected.merge(name, label, Label::join)));
     this.lineage = new Lineage(evidence.flows(), next, allowance::kind, corrected);
     this.starts = evidence.starts();
+    this.declared = evidence.declared();
     this.startsMissing = evidence.startsMissing();
     this.guarded = evidence.sightings().services();
   }
@@ -143,6 +145,18 @@ public final class CopyFinder {
     Lineage.Spread spread =
         lineage.spread(part.equals(Growth.MEMBERS) ? next.label(List.of(), List.of()) : part);
     spread.addSources(sources);
+    sources.stream()
+        .filter(allowance::wasReadable)
+        .findFirst()
+        .ifPresent(
+            source -> {
+              declared.forEach(
+                  (table, writer) -> {
+                    paths.putIfAbsent(table, List.of(source, writer, table));
+                    note(table, part, category, waived.contains(table));
+                  });
+              spread.addSources(List.copyOf(declared.keySet()));
+            });
     Set<String> passed = new HashSet<>();
     for (String place : spread.reached()) {
       if (allowance.kind(place).isStore()) {
@@ -153,6 +167,7 @@ public final class CopyFinder {
         passed.add(place);
       }
     }
+
     services.addAll(passed);
     if (sources.stream().anyMatch(allowance::exposes)) {
       if (startsMissing) {

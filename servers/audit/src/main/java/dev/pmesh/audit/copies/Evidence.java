@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
  * @param corrected for each table, all that its labels held before a correction lowered them
  * @param starts for each service, the latest version under which one of its processes began
  * @param startsMissing whether wardens are out of reach, so that running enforcers may be unknown
+ * @param declared each table that was written past the guard, with who did so
  */
 public record Evidence(
     List<FlowCount> flows,
@@ -34,13 +36,21 @@ public record Evidence(
     Sightings sightings,
     Map<String, Label> corrected,
     Map<String, Long> starts,
-    boolean startsMissing) {
+    boolean startsMissing,
+    Map<String, String> declared) {
 
   /** The evidence of counts alone. */
   public Evidence(
       List<FlowCount> flows, Map<String, String> blindServices, List<String> blindToAll) {
     this(
-        flows, blindServices, blindToAll, Sightings.of(flows, Set.of()), Map.of(), Map.of(), false);
+        flows,
+        blindServices,
+        blindToAll,
+        Sightings.of(flows, Set.of()),
+        Map.of(),
+        Map.of(),
+        false,
+        Map.of());
   }
 
   /** No flows at all, for this cause. */
@@ -80,16 +90,27 @@ public record Evidence(
       all.add("the oldest counts are past retention");
     }
     Sightings sightings = Sightings.of(report).withViews(Traces.views(traces));
-    return new Evidence(report.total().flows(), blind, all, sightings, Map.of(), starts, false)
+    return new Evidence(
+            report.total().flows(), blind, all, sightings, Map.of(), starts, false, Map.of())
         .doubting(report.completeness());
   }
 
-  /** The same, with the corrections and adoptions among these records. Neither is in any count. */
+  /**
+   * The same, with the corrections, adoptions and declared writes among these records. No count has
+   * those.
+   */
   public Evidence with(List<AuditEvent> records) {
     List<FlowCount> more = new ArrayList<>(flows);
     Map<String, Label> lowered = new HashMap<>(corrected);
     Set<String> stores = new HashSet<>(sightings.stores());
+    Map<String, String> written = new HashMap<>(declared);
+    Set<String> causes = new LinkedHashSet<>(blindToAll);
     for (AuditEvent event : records) {
+      Declaration declaration = Declaration.of(event);
+      declaration.tables().forEach(table -> written.putIfAbsent(table, event.source()));
+      if (declaration.more()) {
+        causes.add("many tables of " + event.destination() + " were written past the guard");
+      }
       Label label = event.label();
       if (event.kind() == AuditEvent.Kind.CORRECTION && label != null) {
         lowered.merge(event.source(), label, Label::join);
@@ -103,11 +124,12 @@ public record Evidence(
     return new Evidence(
         more,
         blindServices,
-        blindToAll,
+        List.copyOf(causes),
         sightings.withStores(stores),
         lowered,
         starts,
-        startsMissing);
+        startsMissing,
+        written);
   }
 
   /** The same, with the databases and renamings among these keys of the registry. */
@@ -115,7 +137,8 @@ public record Evidence(
     List<FlowCount> more = new ArrayList<>(flows);
     more.addAll(RegisteredNames.asCounts(registryKeys));
     Sightings counted = sightings.withDatabases(RegisteredNames.databases(registryKeys));
-    return new Evidence(more, blindServices, blindToAll, counted, corrected, starts, startsMissing);
+    return new Evidence(
+        more, blindServices, blindToAll, counted, corrected, starts, startsMissing, declared);
   }
 
   /** The same, with a doubt if an answer may lack something. Each record is on two wardens. */
@@ -135,7 +158,8 @@ public record Evidence(
   private Evidence doubting(String cause, boolean lacksStarts) {
     List<String> all = new ArrayList<>(blindToAll);
     all.add(cause);
-    return new Evidence(flows, blindServices, all, sightings, corrected, starts, lacksStarts);
+    return new Evidence(
+        flows, blindServices, all, sightings, corrected, starts, lacksStarts, declared);
   }
 
   private static Optional<String> flaw(Reporter reporter, long rollCall) {
