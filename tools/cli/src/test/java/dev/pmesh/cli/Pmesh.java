@@ -25,7 +25,12 @@ public final class Pmesh {
     return new Run(out.toString(), err.toString());
   }
 
-  /** The same against a local cluster. It returns all that the command printed. */
+  /** Runs a command that prints all to one writer, and gives its exit code. */
+  public static int showingOn(PrintWriter all, String... args) {
+    return Main.commandLine().setOut(all).setErr(all).execute(args);
+  }
+
+  /** As {@link #expect}, against a local cluster. It returns all that the command printed. */
   public static String run(Path cluster, int code, String... args) {
     List<String> all = new ArrayList<>(List.of(args));
     all.add(all.contains("--") ? all.indexOf("--") : all.size(), "--cluster=" + cluster);

@@ -91,7 +91,10 @@ record RollCall(Consensus consensus, Credentials credentials) {
     return audit.flows(Instant.EPOCH, END);
   }
 
-  /** Finds the corrections, by the index of their declassifiers, and the adoptions of topics. */
+  /**
+   * Finds the corrections, by the index of their declassifiers, and the adoptions of topics and
+   * declared writes.
+   */
   private static List<Search> uncounted(Ledger ledger) {
     Set<String> declassifiers = new TreeSet<>();
     ledger
@@ -102,7 +105,9 @@ record RollCall(Consensus consensus, Credentials credentials) {
     declassifiers.forEach(
         name -> searches.add(Search.ALL.kind(AuditEvent.Kind.CORRECTION).destination(name)));
     // This one reads the whole audit.
-    if (!ledger.valueKeys(Adoption.REGISTRY_PREFIX).isEmpty()) {
+    if (!ledger.valueKeys(Adoption.REGISTRY_PREFIX).isEmpty()
+        || !ledger.valueKeys(DATABASES).isEmpty()
+        || !ledger.labelKeys(DATABASES).isEmpty()) {
       searches.add(Search.ALL.kind(AuditEvent.Kind.DECISION));
     }
     return searches;

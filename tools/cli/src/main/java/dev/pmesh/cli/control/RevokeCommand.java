@@ -1,6 +1,7 @@
 package dev.pmesh.cli.control;
 
 import com.google.common.base.Preconditions;
+import dev.pmesh.cli.Output;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.internal.link.RevocationLists;
@@ -79,7 +80,13 @@ public final class RevokeCommand extends AdminCommand {
               new BigInteger(serial.replace(":", ""), 16)));
     }
     Revocations all = RevocationLists.union(admin.directory().getRevoked(), added.build());
-    admin.revoke(endorsed(all, signer), Set.copyOf(excused), this::show);
+    Revocations endorsed = endorsed(all, signer);
+    for (String issuer : RevocationLists.outdated(endorsed)) {
+      output.note(
+          "warning: no database can confirm this until it is run with the --authority "
+              + Output.printable(issuer));
+    }
+    admin.revoke(endorsed, Set.copyOf(excused), this::show);
     List<Entry> revoked =
         admin.directory().getRevoked().getCertificatesList().stream()
             .map(

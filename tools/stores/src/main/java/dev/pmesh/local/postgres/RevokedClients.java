@@ -2,6 +2,7 @@ package dev.pmesh.local.postgres;
 
 import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.SignedList;
 import java.io.IOException;
@@ -10,9 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509CRL;
+import java.security.Principal;
 import java.security.cert.X509Certificate;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps revoked certificates out of a server. PostgreSQL refuses one only by its authority's signed
@@ -43,10 +43,15 @@ public record RevokedClients(PostgresNode node) {
     }
     Path conf = node.dir().resolve("conf");
     Path lists = conf.resolve("revoked-" + Long.toHexString(RevocationLists.digest(all)) + ".pem");
-    List<X509Certificate> trusted = List.of(node.credentials().trustManager().getAcceptedIssuers());
-    List<SignedList> signed =
-        trusted.stream().flatMap(authority -> listOf(authority, all).stream()).toList();
-    boolean whole = signed.size() == trusted.size();
+    List<String> unlisted =
+        authorities()
+            .filter(
+                authority ->
+                    all.getListsList().stream()
+                        .allMatch(list -> RevocationLists.verified(list, authority).isEmpty()))
+            .map(authority -> RevocationLists.name(authority.getSubjectX500Principal()))
+            .toList();
+    boolean whole = unlisted.isEmpty();
     boolean listed = whole || conf.resolve(SETTING).toFile().length() > 0;
     if (listed) {
       // All of them, as an authority may be about to be trusted.
@@ -69,28 +74,28 @@ public record RevokedClients(PostgresNode node) {
         throw new IOException("cannot end the sessions of revoked certificates", e);
       }
     }
-    if (!whole
-        || signed.stream()
-            .anyMatch(
-                list -> list.getSize() < RevocationLists.serials(all, list.getIssuer()).size())) {
+    List<String> lacking =
+        Stream.concat(unlisted.stream(), RevocationLists.outdated(all).stream())
+            .distinct()
+            .toList();
+    if (!lacking.isEmpty()) {
       throw new IOException(
-          "PostgreSQL needs each authority's list: run 'pmesh control revoke --authority DIR'");
+          "PostgreSQL needs a new list from each of "
+              + lacking
+              + ": run 'pmesh control revoke --authority DIR'");
     }
   }
 
-  private static Optional<SignedList> listOf(X509Certificate authority, Revocations all) {
-    return all.getListsList().stream().filter(list -> isBy(authority, list)).findAny();
-  }
-
-  private static boolean isBy(X509Certificate authority, SignedList list) {
-    try {
-      var parsed =
-          (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list.getDer().newInput());
-      parsed.verify(authority.getPublicKey());
-      return true;
-    } catch (GeneralSecurityException anothers) {
-      return false;
-    }
+  /**
+   * Those that it trusts, and the intermediates of its own certificate, which its peers have too.
+   */
+  private Stream<X509Certificate> authorities() {
+    Credentials own = node.credentials();
+    var keys = own.keyManager();
+    return Stream.concat(
+        Stream.of(own.trustManager().getAcceptedIssuers()),
+        Stream.of(keys.getCertificateChain(keys.getClientAliases("", new Principal[0])[0]))
+            .skip(1));
   }
 
   private static String pem(SignedList list) {

@@ -85,6 +85,14 @@ public final class RevocationLists {
     return union(first, second).equals(first);
   }
 
+  /** The authorities whose signed list lacks some of their revoked certificates. */
+  public static List<String> outdated(Revocations all) {
+    return all.getListsList().stream()
+        .filter(list -> list.getSize() < serials(all, list.getIssuer()).size())
+        .map(SignedList::getIssuer)
+        .toList();
+  }
+
   /** The list as an X.509 CRL, if this authority has signed it. */
   public static Optional<X509CRL> verified(SignedList list, X509Certificate authority) {
     try {

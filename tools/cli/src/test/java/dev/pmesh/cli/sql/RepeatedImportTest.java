@@ -1,0 +1,63 @@
+package dev.pmesh.cli.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Preconditions;
+import dev.pmesh.cli.Pmesh;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Choices;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.tls.Role;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RepeatedImportTest extends OnALocalCluster {
+  @Test
+  void anImportThatIsRunAgainUndoesNoWithdrawalFromSinceItBegan() throws Exception {
+    String policy = "{purposes: [ads], categories: {}, destinations: {}, consent: {ads: opt_in}}";
+    pmesh(
+        0,
+        "up",
+        "--topology",
+        file("topology.json", "{\"queues\": 0, \"shards\": 0}"),
+        "--policy",
+        file("policy.yaml", policy));
+    pmesh(0, "consent", "withdraw", "7", "ads");
+    String rows =
+        file("choices.csv", "member,purpose,choice\n7,ads,grant\n8,ads,grant\n42,ads,grant\n");
+
+    // The first run ends as it shows its progress, after its first batch.
+    PrintWriter broken =
+        new PrintWriter(new StringWriter()) {
+          @Override
+          public void write(String text, int from, int length) {
+            Preconditions.checkState(!text.contains("1 of 3"), "cut short");
+          }
+        };
+    assertThat(Pmesh.showingOn(broken, "consent", "import", rows, "--cluster=" + cluster().dir()))
+        .isNotZero();
+    pmesh(0, "consent", "withdraw", "42", "ads");
+
+    String shown = pmesh(0, "consent", "import", rows);
+    assertThat(consenting()).containsExactly(7L, 8L);
+    assertThat(shown).contains("since the import began: 1");
+    pmesh(0, "consent", "import", rows);
+    assertThat(consenting())
+        .as("after a whole run it is a new import")
+        .containsExactly(7L, 8L, 42L);
+  }
+
+  private List<Long> consenting() {
+    try (var admin =
+        new AdminClient(cluster().credentials(Role.ADMIN), cluster().controlAddresses())) {
+      Choices all = admin.consent().inForce().choices();
+      return Stream.of(7L, 8L, 42L)
+          .filter(member -> all.of(member, "ads").equals(Optional.of(Choice.Action.GRANT)))
+          .toList();
+    }
+  }
+}
