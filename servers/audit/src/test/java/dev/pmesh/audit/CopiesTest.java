@@ -220,7 +220,8 @@ class CopiesTest {
             new Sightings(Set.of(), Set.of("app")),
             Map.of(),
             Map.of(),
-            false);
+            false,
+            Map.of());
     assertThat(weigh(whole, 0, 0, Map.of("w1", "down")))
         .usingRecursiveComparison()
         .ignoringFields("starts")

@@ -3,6 +3,7 @@ package dev.pmesh.console;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Ticker;
+import com.google.common.collect.ImmutableMap;
 import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Identity;
 import java.security.SecureRandom;
@@ -52,7 +53,7 @@ final class Sessions {
         Audience.STAFF,
         exchange -> {
           Identity caller = exchange.caller();
-          exchange.json(Map.of("role", caller.role().unit(), "name", caller.name()));
+          exchange.json(ImmutableMap.of("role", caller.role().unit(), "name", caller.name()));
         });
     router.add(
         "DELETE /api/v1/session",

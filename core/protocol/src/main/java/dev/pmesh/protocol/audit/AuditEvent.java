@@ -144,7 +144,10 @@ public record AuditEvent(
      * The record stands for all such transfers of its process in the next minute.
      */
     OBSERVED,
-    /** A member's choice, which a root recorded for the source. Its reference is its stamp. */
+    /**
+     * A member's choice, which a root recorded for the source. Its reference is its stamp and
+     * lineage.
+     */
     CONSENT
   }
 

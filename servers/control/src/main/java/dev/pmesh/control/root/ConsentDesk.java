@@ -153,8 +153,8 @@ final class ConsentDesk implements AutoCloseable {
           Edition.newBuilder()
               .setNumber(outcome.getEdition())
               .setStretch(outcome.getStretch())
-              .setOvertaken(Collections2.filter(outcome.getOvertakenList(), own::contains).size())
-              .setDoubted(Collections2.filter(outcome.getDoubtedList(), own::contains).size())
+              .setOvertaken(Collections2.filter(outcome.getOvertakenList(), own).size())
+              .setDoubted(Collections2.filter(outcome.getDoubtedList(), own).size())
               .build());
       from = own.upperEndpoint();
     }
@@ -168,7 +168,8 @@ final class ConsentDesk implements AutoCloseable {
       all.addCallers(request.certificate).setStamped(request.choices.getStamped());
       for (StampedChoice choice : request.choices.getChoicesList()) {
         all.addChoices(choice);
-        records.add(StampedChoices.event(choice, request.by, view.policy().version()));
+        records.add(
+            StampedChoices.event(choice, request.by, view.policy().version(), view.lineage()));
       }
     }
     for (List<AuditEvent> some : Lists.partition(records, RECORDS_AT_ONCE)) {

@@ -5,8 +5,6 @@ import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.Search;
 import dev.pmesh.control.ledger.Ledger;
-import dev.pmesh.policy.Choice;
-import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.Member;
@@ -19,7 +17,6 @@ import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.StampedChoice;
 import io.grpc.Context;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Gives roots that went back in time the members' choices that they lost, from the audit. */
@@ -78,8 +75,11 @@ final class ConsentRecovery {
   }
 
   private int replay(Ledger ledger, List<Cell> cells) throws IOException {
-    List<StampedChoice> choices =
-        recorded(cells, ledger.consentHorizon(), ledger.inForce().choices());
+    RecordedChoices recorded = recorded(cells, ledger);
+    return commit(recorded.toReplay()) + commit(recorded.toUphold(consensus.read().inForce()));
+  }
+
+  private int commit(List<StampedChoice> choices) throws IOException {
     for (List<StampedChoice> some : Lists.partition(choices, StampedChoices.LARGEST_BATCH)) {
       commit(ChoiceBatch.newBuilder().addAllChoices(some));
     }
@@ -91,23 +91,14 @@ final class ConsentRecovery {
   }
 
   /** It reads records of any time, since those are dated by the clock of any root. */
-  private List<StampedChoice> recorded(List<Cell> cells, long horizon, Choices known)
-      throws IOException {
-    List<StampedChoice> choices = new ArrayList<>();
+  private RecordedChoices recorded(List<Cell> cells, Ledger ledger) throws IOException {
+    RecordedChoices choices = new RecordedChoices(ledger);
     try (var audit = new AuditReader(credentials, () -> cells)) {
       Completeness answer =
           audit.search(
               Search.ALL.kind(AuditEvent.Kind.CONSENT),
               found -> {
-                StampedChoice choice = StampedChoices.of(found.event());
-                // Of the older ones only a grant can have been committed since, as in a long
-                // import.
-                if (choice.getStamp() > horizon
-                    || (StampedChoices.isGrant(choice)
-                        && known.of(choice.getMember(), choice.getPurpose()).orElse(null)
-                            != Choice.Action.GRANT)) {
-                  choices.add(choice);
-                }
+                choices.add(found.event(), found.time().toEpochMilli());
                 return true;
               });
       for (Cell cell : cells) {
@@ -122,7 +113,7 @@ final class ConsentRecovery {
       }
     }
 
-    choices.sort(StampedChoices.ORDER);
+    
     return choices;
   }
 }

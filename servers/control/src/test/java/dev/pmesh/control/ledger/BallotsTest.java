@@ -51,7 +51,7 @@ class BallotsTest {
               Choice.withdraw(member, purpose),
               Choice.erase(member));
       StampedChoice next = StampedChoices.of(any.get(random.nextInt(3)), 1 + random.nextInt(5));
-      arrived.add(StampedChoices.of(StampedChoices.event(next, "a service", 1)));
+      arrived.add(StampedChoices.of(StampedChoices.event(next, "a service", 1, 1)));
       cast(List.of(next));
 
       Choices inOrder =

@@ -1,5 +1,6 @@
 package dev.pmesh.cli.control;
 
+import dev.pmesh.cli.Invocation;
 import dev.pmesh.cli.Output;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Ids;
@@ -49,7 +50,7 @@ public abstract class ChoiceCommand extends AdminCommand {
   int run(AdminClient admin) {
     Choice choice = choice(ids.reading(), member, purpose);
     ConsentClient consent = admin.consent();
-    long edition = consent.commit(List.of(choice));
+    long edition = consent.commit(List.of(choice), Invocation.outset());
     long start = System.nanoTime();
     consent.fence(edition, new FenceNotes(output, "the choice"));
     long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);

@@ -28,6 +28,7 @@ final class StatusText {
 
   static boolean healthy(ClusterStatus status) {
     return !status.getSuspended()
+        && status.getDirectory().getUnreadCellsCount() == 0
         && status.getFenced() == status.getVersion()
         && !status.getUnsettled()
         && !noWardenGrants(status)
@@ -86,6 +87,11 @@ final class StatusText {
                 lines.add(
                     "Warden %s is behind with the audit. Check its links to the other wardens."
                         .formatted(node.getNode().getName())));
+    for (String cell : status.getDirectory().getUnreadCellsList()) {
+      lines.add(
+          "Cell %s has turned up after a restore. No leases until two wardens of each cell have given the members' choices back."
+              .formatted(cell));
+    }
     lines.addAll(ExpiryWarnings.of(status));
     if (status.getDirectory().hasShadow()) {
       lines.add("A candidate runs in shadow.");

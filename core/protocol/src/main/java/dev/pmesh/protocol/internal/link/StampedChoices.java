@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.link;
 
+import com.google.common.base.Splitter;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -7,6 +8,7 @@ import dev.pmesh.protocol.wire.StampedChoice;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** A member's choice in messages, and in the audit. */
 public final class StampedChoices {
@@ -21,6 +23,9 @@ public final class StampedChoices {
       Comparator.comparingLong(StampedChoice::getStamp).thenComparing(StampedChoice::getAction);
 
   private static final String MEMBER = "member:";
+
+  /** The stamp, and in hexadecimal the lineage within which it counts. */
+  private static final Splitter REFERENCE = Splitter.on('@');
 
   private StampedChoices() {}
 
@@ -40,7 +45,7 @@ public final class StampedChoices {
         .setMember(Long.parseUnsignedLong(event.destination().substring(MEMBER.length())))
         .setAction(StampedChoice.Action.valueOf(words[0].toUpperCase(Locale.ROOT)))
         .setPurpose(words.length > 1 ? words[1] : "")
-        .setStamp(Long.parseLong(event.reference()))
+        .setStamp(Long.parseLong(REFERENCE.splitToList(event.reference()).get(0)))
         .build();
   }
 
@@ -52,6 +57,15 @@ public final class StampedChoices {
   public static Choice plain(StampedChoice stamped) {
     var action = Choice.Action.valueOf(stamped.getAction().name());
     return new Choice(stamped.getMember(), action, stamped.getPurpose());
+  }
+
+  /** The control plane that recorded a choice. Records of earlier releases do not say. */
+  public static Optional<Long> lineage(AuditEvent event) {
+    return REFERENCE
+        .splitToStream(event.reference())
+        .skip(1)
+        .findFirst()
+        .map(hex -> Long.parseUnsignedLong(hex, 16));
   }
 
   /** The others, withdrawals and erasures, are refusals. */
@@ -70,7 +84,7 @@ public final class StampedChoices {
     return MEMBER + Long.toUnsignedString(member);
   }
 
-  public static AuditEvent event(StampedChoice stamped, String by, long version) {
+  public static AuditEvent event(StampedChoice stamped, String by, long version, long lineage) {
     return new AuditEvent(
         AuditEvent.Kind.CONSENT,
         null,
@@ -78,7 +92,7 @@ public final class StampedChoices {
         destination(stamped.getMember()),
         (plain(stamped).action() + " " + stamped.getPurpose()).strip(),
         version,
-        String.valueOf(stamped.getStamp()),
+        stamped.getStamp() + "@" + Long.toHexString(lineage),
         List.of(),
         1);
   }

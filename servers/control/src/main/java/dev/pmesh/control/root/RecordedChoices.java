@@ -1,0 +1,92 @@
+package dev.pmesh.control.root;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.wire.StampedChoice;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sifts the audit's choices, oldest first, for roots that went back. Stamps order only the choices
+ * of one history, and the audit may hold several. So a grant lifts a refusal only if both its stamp
+ * and its record are the later.
+ */
+final class RecordedChoices {
+  private record Refusal(StampedChoice choice, boolean own) {}
+
+  private final long lineage;
+  private final long foundedMillis;
+  private final long horizon;
+  private final Choices known;
+  private final List<StampedChoice> lost = new ArrayList<>();
+  private final SetMultimap<Long, Refusal> unlifted = LinkedHashMultimap.create();
+
+  RecordedChoices(Ledger ledger) {
+    lineage = ledger.view().lineage();
+    foundedMillis =
+        ledger.history().versions().stream()
+            .mapToLong(version -> version.getInfo().getCommittedMillis())
+            .min()
+            .orElse(0);
+    horizon = ledger.consentHorizon();
+    known = ledger.inForce().choices();
+  }
+
+  void add(AuditEvent event, long millis) {
+    StampedChoice choice = StampedChoices.of(event);
+    boolean own =
+        StampedChoices.lineage(event).map(its -> its == lineage).orElse(millis >= foundedMillis);
+    boolean settled = own && choice.getStamp() <= horizon;
+    if (StampedChoices.isGrant(choice)) {
+      unlifted
+          .get(choice.getMember())
+          .removeIf(refusal -> (own || !refusal.own) && lifts(choice, refusal.choice));
+      // A grant may be committed long after its stamp, as in an import.
+      settled &=
+          known.of(choice.getMember(), choice.getPurpose()).orElse(null) == Choice.Action.GRANT;
+    } else if (!settled) {
+      unlifted.put(choice.getMember(), new Refusal(choice, own));
+    }
+    if (own && !settled) {
+      lost.add(choice);
+    }
+  }
+
+  /** Those of this control plane that the roots may lack. */
+  List<StampedChoice> toReplay() {
+    return lost.stream().sorted(StampedChoices.ORDER).toList();
+  }
+
+  /**
+   * The refusals that no later record lifts and the replay has not upheld, with a stamp that wins.
+   */
+  List<StampedChoice> toUphold(Policy replayed) {
+    long top =
+        lost.stream().mapToLong(StampedChoice::getStamp).reduce(replayed.edition(), Math::max);
+    return unlifted.values().stream()
+        .map(Refusal::choice)
+        .filter(refusal -> !stands(refusal, replayed.choices()))
+        .map(refusal -> refusal.toBuilder().setStamp(top).build())
+        .toList();
+  }
+
+  private static boolean lifts(StampedChoice grant, StampedChoice refusal) {
+    return isErasure(refusal) || refusal.getPurpose().equals(grant.getPurpose());
+  }
+
+  private static boolean stands(StampedChoice refusal, Choices choices) {
+    return isErasure(refusal)
+        ? choices.isErased(refusal.getMember())
+        : StampedChoices.isRefused(choices, StampedChoices.plain(refusal));
+  }
+
+  private static boolean isErasure(StampedChoice choice) {
+    return choice.getAction() == StampedChoice.Action.ERASE;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.pmesh.control.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.wire.ChoiceBatch;
+import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.protocol.wire.StampedChoice;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecordedChoicesTest {
+  private static final long OURS = 1;
+  private static final long ANOTHER = 2;
+  private static final Choice GRANT = Choice.grant("42", "ads");
+  private static final Choice WITHDRAW = Choice.withdraw("42", "ads");
+
+  @Test
+  void aGrantLiftsOnlyARefusalThatIsEarlierByStampAndByRecord() {
+    assertThat(consents(of(WITHDRAW, 3, OURS), of(GRANT, 4, OURS))).isTrue();
+    assertThat(consents(of(WITHDRAW, 4, OURS), of(GRANT, 3, OURS))).as("held up").isFalse();
+    assertThat(consents(of(GRANT, 9, OURS), of(WITHDRAW, 3, OURS))).as("rolled back").isFalse();
+  }
+
+  @Test
+  void anotherControlPlanesStampsOutrankNothingButItsRefusalsCount() {
+    assertThat(consents(of(GRANT, 9, OURS), of(WITHDRAW, 2, ANOTHER))).isFalse();
+    assertThat(consents(of(WITHDRAW, 2, OURS), of(GRANT, 9, ANOTHER))).isFalse();
+    assertThat(consents(of(WITHDRAW, 9, ANOTHER), of(GRANT, 2, OURS))).isTrue();
+  }
+
+  private static AuditEvent of(Choice choice, long stamp, long lineage) {
+    return StampedChoices.event(StampedChoices.of(choice, stamp), "a service", 1, lineage);
+  }
+
+  /** The policy was committed by a clock that is far ahead of all the records. */
+  private static boolean consents(AuditEvent... oldestFirst) {
+    RootState.Builder backup =
+        RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(OURS).setSuspended(true);
+    backup.addHistoryBuilder().getInfoBuilder().setCommittedMillis(Long.MAX_VALUE);
+    Ledger ledger = new Ledger(backup.build());
+    RecordedChoices recorded = new RecordedChoices(ledger);
+    for (AuditEvent event : oldestFirst) {
+      recorded.add(event, 0);
+    }
+    recover(ledger, recorded.toReplay());
+    recover(ledger, recorded.toUphold(ledger.inForce()));
+    return !StampedChoices.isRefused(ledger.inForce().choices(), GRANT);
+  }
+
+  private static void recover(Ledger ledger, List<StampedChoice> choices) {
+    ledger.apply(
+        Ledger.command()
+            .setChoices(ChoiceBatch.newBuilder().addAllChoices(choices).setRecovered(true))
+            .build());
+  }
+}
