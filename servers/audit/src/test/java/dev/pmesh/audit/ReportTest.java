@@ -105,6 +105,12 @@ class ReportTest {
   }
 
   @Test
+  void aFlowThatWasObservedForWantOfConsentIsNotCalledUntraced() {
+    assertThat(Why.of(found(Kind.OBSERVED, CITY, "ads", "consent/ads", ""), POLICY).reason())
+        .contains("does not consent");
+  }
+
+  @Test
   void aDeclassificationAndAMissingLabelAreExplainedToo() {
     Why lowered =
         Why.of(found(Kind.DECLASSIFY, ALL, "coarsen", "declassifiers/coarsen", ""), POLICY);

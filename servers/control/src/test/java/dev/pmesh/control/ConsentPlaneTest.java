@@ -21,6 +21,7 @@ import dev.pmesh.protocol.wire.FenceProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -122,6 +123,9 @@ class ConsentPlaneTest extends FenceFaults {
       assertThat(consent.inForce().consent().screenFor(List.of("ads")).exceptions()).hasSize(2_994);
 
       assertThatNewRootsAskForTheChoices(plane);
+      List<FenceProgress> steps = new ArrayList<>();
+      consent.fence(consent.commit(WITHDRAW), steps::add);
+      assertThat(steps).as("an old client asks new roots about its fence").isNotEmpty();
     }
   }
 

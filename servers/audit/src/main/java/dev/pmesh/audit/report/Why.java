@@ -108,16 +108,23 @@ public record Why(
       case CORRECTION -> "a stored label was corrected";
       case WAIVER -> event.source() + " let earlier copies keep their labels: " + event.rule();
       case CONSENT -> event.source() + " recorded a member's choice: " + event.rule();
-      case OBSERVED -> "it could not be traced (" + event.rule() + ")";
+      case OBSERVED ->
+          event.isUntraced() ? "it could not be traced (" + event.rule() + ")" : forbidden(event);
       case BLOCK -> {
         if (event.label() == null) {
           yield "the data had no valid label (" + event.rule() + ")";
         }
         yield event.rule().startsWith("declassifiers/")
             ? event.source() + " may not use a declassifier named " + event.destination()
-            : "the transfer was blocked by " + event.rule();
+            : forbidden(event);
       }
     };
+  }
+
+  private static String forbidden(AuditEvent event) {
+    return event.rule().startsWith("consent/")
+        ? "a member whose data it may hold does not consent (" + event.rule() + ")"
+        : "the transfer was blocked by " + event.rule();
   }
 
   private static @Nullable String origin(RecordView view, String category) {

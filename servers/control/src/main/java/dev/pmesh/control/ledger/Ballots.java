@@ -59,6 +59,10 @@ final class Ballots {
     return inForce;
   }
 
+  Choices choices() {
+    return choices;
+  }
+
   long horizon() {
     return grants.horizon;
   }

@@ -2,7 +2,9 @@ package dev.pmesh.control.ledger;
 
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Endpoint;
 import io.grpc.Status;
+import java.util.Collections;
 import java.util.List;
 
 /** Changes to the directory's list of cells. */
@@ -16,6 +18,14 @@ final class Cells {
       return directory.toBuilder().addCells(cell).build();
     }
     CellEntry.Builder known = directory.getCells(index).toBuilder();
+    if (!known.getWardensList().isEmpty()
+        && Collections.disjoint(names(known.getWardensList()), names(cell.getWardensList()))) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "%s has the wardens %s, which hold its audit; give new wardens a --cell of their own"
+                  .formatted(cell.getName(), names(known.getWardensList())))
+          .asRuntimeException();
+    }
     known.clearWardens().addAllWardens(cell.getWardensList());
     return directory.toBuilder().setCells(index, known).build();
   }
@@ -61,6 +71,10 @@ final class Cells {
     CellEntry.Builder next =
         cell.toBuilder().setHeir(heir.getName()).setStateValue(step.getStateValue());
     return directory.toBuilder().setCells(indexOf(directory, cell.getName()), next).build();
+  }
+
+  private static List<String> names(List<Endpoint> wardens) {
+    return wardens.stream().map(Endpoint::getName).toList();
   }
 
   private static void require(boolean condition, String why, CellEntry cell) {

@@ -2,6 +2,7 @@ package dev.pmesh.control.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
 import dev.pmesh.protocol.internal.lease.Drift;
@@ -140,6 +141,11 @@ public final class Ledger {
   /** The view's policy with the members' choices, as holders get it. */
   public synchronized Policy inForce() {
     return ballots.inForce();
+  }
+
+  /** The members' choices, with the recovered ones that wait for a resume. */
+  public synchronized Choices choices() {
+    return ballots.choices();
   }
 
   /** No refusal with this stamp or a lower one can be committed any more. */

@@ -86,9 +86,9 @@ final class ConsentDesk implements AutoCloseable {
     if (choices.isEmpty() || choices.size() > StampedChoices.LARGEST_BATCH) {
       throw invalid("a change has 1 to " + StampedChoices.LARGEST_BATCH + " choices");
     }
-    if (!batch.hasStamped()) {
+    if (!batch.hasStamped() && choices.stream().anyMatch(StampedChoices::isGrant)) {
       throw Status.FAILED_PRECONDITION
-          .withDescription("this client cannot order its choices; upgrade it")
+          .withDescription("this client cannot date its grants; upgrade it")
           .asRuntimeException();
     }
     Ledger ledger = consensus.having(batch.getStamped().getEdition());

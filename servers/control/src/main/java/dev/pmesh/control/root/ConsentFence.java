@@ -4,8 +4,8 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.FenceTurns;
+import dev.pmesh.protocol.wire.Edition;
 import dev.pmesh.protocol.wire.FenceProgress;
-import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Stretches;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -26,11 +26,12 @@ final class ConsentFence {
   }
 
   /** Returns once the edition is fenced, or after a second or two with whom it waits for. */
-  FenceProgress await(Position position) throws IOException {
-    long edition = position.getEdition();
+  FenceProgress await(Edition wanted) throws IOException {
+    long edition = wanted.getNumber();
     Ledger ledger = consensus.having(edition);
     Stretches history = ledger.view().stretches();
-    if (!Histories.contains(history, position)) {
+    if (wanted.hasStretch()
+        && !Histories.contains(history, Histories.at(wanted.getStretch(), edition))) {
       // Fails if this root is left over from before a cold start, and the caller then tries
       // another.
       consensus.read();

@@ -76,7 +76,7 @@ final class ConsentRecovery {
 
   private int replay(Ledger ledger, List<Cell> cells) throws IOException {
     RecordedChoices recorded = recorded(cells, ledger);
-    return commit(recorded.toReplay()) + commit(recorded.toUphold(consensus.read().inForce()));
+    return commit(recorded.toReplay()) + commit(recorded.toUphold(consensus.read()));
   }
 
   private int commit(List<StampedChoice> choices) throws IOException {
@@ -113,7 +113,6 @@ final class ConsentRecovery {
       }
     }
 
-    
     return choices;
   }
 }

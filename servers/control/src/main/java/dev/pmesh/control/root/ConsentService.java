@@ -5,7 +5,6 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.Replies;
-import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Age;
@@ -65,7 +64,7 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
 
   @Override
   public void fence(Edition edition, StreamObserver<FenceProgress> out) {
-    Replies.one(out, () -> fence.await(Histories.at(edition.getStretch(), edition.getNumber())));
+    Replies.one(out, () -> fence.await(edition));
   }
 
   @Override

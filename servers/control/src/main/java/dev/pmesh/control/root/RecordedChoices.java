@@ -5,7 +5,6 @@ import com.google.common.collect.SetMultimap;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
-import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.StampedChoice;
@@ -35,7 +34,7 @@ final class RecordedChoices {
             .min()
             .orElse(0);
     horizon = ledger.consentHorizon();
-    known = ledger.inForce().choices();
+    known = ledger.choices();
   }
 
   void add(AuditEvent event, long millis) {
@@ -66,9 +65,11 @@ final class RecordedChoices {
   /**
    * The refusals that no later record lifts and the replay has not upheld, with a stamp that wins.
    */
-  List<StampedChoice> toUphold(Policy replayed) {
+  List<StampedChoice> toUphold(Ledger replayed) {
     long top =
-        lost.stream().mapToLong(StampedChoice::getStamp).reduce(replayed.edition(), Math::max);
+        lost.stream()
+            .mapToLong(StampedChoice::getStamp)
+            .reduce(replayed.inForce().edition(), Math::max);
     return unlifted.values().stream()
         .map(Refusal::choice)
         .filter(refusal -> !stands(refusal, replayed.choices()))

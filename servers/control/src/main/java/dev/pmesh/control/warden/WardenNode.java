@@ -263,10 +263,14 @@ public final class WardenNode implements Closeable {
   }
 
   private void submit(Command command) {
-    roots.call(
-        ROOT_PATIENCE,
-        ROOT_PATIENCE,
-        (root, deadline) ->
-            ConsensusGrpc.newBlockingStub(root).withDeadline(deadline).submit(command));
+    var outcome =
+        roots.call(
+            ROOT_PATIENCE,
+            ROOT_PATIENCE,
+            (root, deadline) ->
+                ConsensusGrpc.newBlockingStub(root).withDeadline(deadline).submit(command));
+    if (outcome.getCode() != 0) {
+      LOG.error("The roots refuse this warden: {}", outcome.getMessage());
+    }
   }
 }

@@ -103,6 +103,23 @@ class LedgerTest {
   }
 
   @Test
+  void aCellChangesItsWardensButIsNotTakenOverByStrangers() {
+    Ledger ledger = new Ledger(NEW);
+    ledger.apply(cell("a", "b", "c"));
+    assertThat(ledger.apply(cell("a", "b", "d")).getCode()).isZero();
+    assertThat(ledger.apply(cell("x", "y", "z")).getMessage())
+        .contains("cell0 has the wardens [a, b, d]");
+  }
+
+  private static Command cell(String... wardens) {
+    Command.Builder command = Ledger.command();
+    for (String warden : wardens) {
+      command.getCellBuilder().setName("cell0").addWardensBuilder().setName(warden);
+    }
+    return command.build();
+  }
+
+  @Test
   void opensABackupOfFormat1() throws IOException {
     assertIsTheSample(StateFile.read(SAMPLES.resolve("backup")));
   }

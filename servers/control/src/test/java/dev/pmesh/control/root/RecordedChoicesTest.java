@@ -47,8 +47,8 @@ class RecordedChoicesTest {
       recorded.add(event, 0);
     }
     recover(ledger, recorded.toReplay());
-    recover(ledger, recorded.toUphold(ledger.inForce()));
-    return !StampedChoices.isRefused(ledger.inForce().choices(), GRANT);
+    recover(ledger, recorded.toUphold(ledger));
+    return !StampedChoices.isRefused(ledger.choices(), GRANT);
   }
 
   private static void recover(Ledger ledger, List<StampedChoice> choices) {

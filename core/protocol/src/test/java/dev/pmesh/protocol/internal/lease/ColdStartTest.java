@@ -2,6 +2,7 @@ package dev.pmesh.protocol.internal.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RootReport;
 import java.util.List;
@@ -115,6 +116,12 @@ class ColdStartTest {
     assertThat(
             plan(3, damaged.build(), log("b", 7, 1, 1), log("c", 7, 1, 1)).orElseThrow().getLossy())
         .isFalse();
+  }
+
+  @Test
+  void twoLogsOfThreeVouchWhileTheRootsGrowToFive() {
+    Founding plan = plan(5, disk("a"), disk("b"), empty("c"), empty("d"), empty("e")).orElseThrow();
+    ExpectedFailure.of("add-roots-loss-suspends", () -> assertThat(plan.getLossy()).isFalse());
   }
 
   @Test

@@ -1,0 +1,41 @@
+package dev.pmesh.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.protocol.admin.CellRetirement;
+import dev.pmesh.protocol.tls.Role;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An open bug. */
+class UnheardEnforcerTest extends FenceFaults {
+  @Test
+  void aServiceThatLivedWithinAnOutageOfTheAuditLeavesCountsOrAGap() throws Exception {
+    try (Plane plane = new Plane(dir, 3, SHORT_TERM)) {
+      plane.admin.apply(Policies.LOOSE);
+      List<String> two = plane.addCell("extra").subList(0, 2);
+      new CellRetirement(plane.admin, "cell0", "extra").run(step -> {});
+      two.forEach(warden -> plane.node(warden).kill());
+      sender(plane).kill();
+      two.forEach(plane::start);
+
+      var audit =
+          plane.own(
+              new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells));
+      FlowReport report =
+          await()
+              .atMost(Plane.LONG)
+              .until(
+                  () -> audit.flows(Instant.EPOCH, Instant.now()),
+                  all -> all.completeness().complete());
+      ExpectedFailure.of(
+          "unheard-enforcer-leaves-no-gap",
+          () -> assertThat(report.reporters().size() + report.gaps().size()).isPositive());
+    }
+  }
+}
