@@ -1,13 +1,11 @@
-# console-draft-lost
+# The console lost a draft after a restart
 
-**Found by** an independent tester (a model), in a browser.
+**Found by** an independent tester (a model). It did in 4 tries of 7.
 
-**How it showed.** When a sign-in ended, the page showed a bare "Sign in" and the draft was gone.
+**Cause.** The page compares the caller's JSON text, whose fields came in an order that differs between JVMs.
 
-**Cause.** The page reloads on a 401, so that one caller's data cannot stay for the next, and it kept nothing.
+**Fix.** The order is fixed.
 
-**Fix.** It leaves the reason and the draft in the tab's own storage. The draft goes back only to the same caller, and signing out keeps none.
+**Cost.** None.
 
-**Cost.** A draft stays in the tab until it is closed or somebody signs in.
-
-**Test.** `PolicyPageTest.aDraftOutlivesItsSignInForTheSameCallerOnly`, which fails on the old page.
+**Test.** None can force the other order, which each JVM draws at its start.

@@ -109,7 +109,9 @@ public record Why(
       case WAIVER -> event.source() + " let earlier copies keep their labels: " + event.rule();
       case CONSENT -> event.source() + " recorded a member's choice: " + event.rule();
       case OBSERVED ->
-          event.isUntraced() ? "it could not be traced (" + event.rule() + ")" : forbidden(event);
+          event.isUntraced() && !lacksConsent(event)
+              ? "it could not be traced (" + event.rule() + ")"
+              : forbidden(event);
       case BLOCK -> {
         if (event.label() == null) {
           yield "the data had no valid label (" + event.rule() + ")";
@@ -121,8 +123,12 @@ public record Why(
     };
   }
 
+  private static boolean lacksConsent(AuditEvent event) {
+    return event.rule().startsWith("consent/");
+  }
+
   private static String forbidden(AuditEvent event) {
-    return event.rule().startsWith("consent/")
+    return lacksConsent(event)
         ? "a member whose data it may hold does not consent (" + event.rule() + ")"
         : "the transfer was blocked by " + event.rule();
   }

@@ -360,7 +360,7 @@ public final class Ledger {
     Policy next = view.policy.applyDelta(version.getDelta().toByteArray());
     ballots.requireChoicesFor(next);
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
-    long edition = ballots.publish(next);
+    long edition = ballots.publish(next, view.stretches().getLost());
     if (view.suspended) {
       directory.getStretchesBuilder().setResumed(edition);
       records.doubtAll();

@@ -131,7 +131,7 @@ class OwnAuthorityTest {
     return folder;
   }
 
-  private static void write(Path file, String kind, byte[] der) throws Exception {
+  static void write(Path file, String kind, byte[] der) throws Exception {
     String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
     Files.writeString(
         file, "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(kind, body));
