@@ -119,6 +119,23 @@ final class Plane implements AutoCloseable {
     addresses.putAll(real);
   }
 
+  /** Starts a control plane of one root and no cell, under the same authority. */
+  Child startAlone(String name, String address) {
+    String keys = credentials(Role.CONTROL, name).dir().toString();
+    return launch(
+        name,
+        ControlMain.class,
+        List.of(
+            "--name",
+            name,
+            "--dir",
+            folder(name).toString(),
+            "--roots",
+            name + "=" + address,
+            "--credentials",
+            keys));
+  }
+
   Child launch(String name, Class<?> main, List<String> args, String... prefix) {
     return own(Child.start(command(name, main, args).through(List.of(prefix))));
   }

@@ -2,6 +2,7 @@ package dev.pmesh.protocol.internal.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeaseNotice;
@@ -210,6 +211,20 @@ class LeaseTest {
     assertThat(user.policy.encode()).isEqualTo(third.encode());
     assertThat(enforcer.remainingNanos(3)).isPositive();
     assertThat(again).allMatch(root -> root.stray().getEdition() == 0);
+  }
+
+  @Test
+  void aMachineWhoseClocksAllStoodStillHasNoLeaseAfterAFence() {
+    long paused = now;
+    Holder machine = new Holder(30, () -> paused, Holder.Quorum.ANY_WARDEN, new Enforcer());
+    Wire line = new Wire("warden", machine, warden);
+    deliver();
+    line.dropUpdates = true;
+    commit(V2);
+    now += 2 * TERM;
+    assertThat(roots).allMatch(root -> root.clear() == 2);
+    ExpectedFailure.of(
+        "paused-machine-keeps-lease", () -> assertThat(machine.remainingNanos(1)).isZero());
   }
 
   @Test
