@@ -138,7 +138,7 @@ final class Ballots {
     for (int i = 0; i < batch.size(); i++) {
       StampedChoice choice = batch.get(i);
       if (StampedChoices.isGrant(choice)) {
-        if (choice.getStamp() <= refusals.horizon && meetsRefusal(choice)) {
+        if (mayBeReversed(choice) || precedesOldErasure(choice)) {
           outcome.addDoubted(i);
           continue;
         }
@@ -147,7 +147,8 @@ final class Ballots {
       remember(choice);
       // Those that have overtaken it take effect again, after it.
       byMember.get(choice.getMember()).stream()
-          .filter(other -> StampedChoices.ORDER.compare(other, choice) >= 0)
+          .filter(
+              other -> StampedChoices.ORDER.compare(other, choice) >= 0 && !mayBeReversed(other))
           .sorted(StampedChoices.ORDER)
           .forEach(other -> steps.add(StampedChoices.plain(other)));
     }
@@ -156,8 +157,24 @@ final class Ballots {
     return outcome;
   }
 
-  private boolean meetsRefusal(StampedChoice grant) {
-    return StampedChoices.isRefused(choices, StampedChoices.plain(grant));
+  /** Whether its opposite stands, and may be a later choice that is forgotten. */
+  private boolean mayBeReversed(StampedChoice choice) {
+    return StampedChoices.isGrant(choice)
+        ? choice.getStamp() <= refusals.horizon && meetsRefusal(choice)
+        : choice.getStamp() <= grants.horizon && !meetsRefusal(choice);
+  }
+
+  /** Such an erasure cannot take effect again, as the grants that followed it may be forgotten. */
+  private boolean precedesOldErasure(StampedChoice grant) {
+    return byMember.get(grant.getMember()).stream()
+        .filter(other -> other.getAction() == StampedChoice.Action.ERASE)
+        .anyMatch(
+            erasure ->
+                erasure.getStamp() >= grant.getStamp() && erasure.getStamp() <= grants.horizon);
+  }
+
+  private boolean meetsRefusal(StampedChoice choice) {
+    return StampedChoices.isRefused(choices, StampedChoices.plain(choice));
   }
 
   private void remember(StampedChoice choice) {

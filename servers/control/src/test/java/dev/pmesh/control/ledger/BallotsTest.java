@@ -66,6 +66,25 @@ class BallotsTest {
   }
 
   @Test
+  void aLateGrantRevivesNoChoiceWhoseSuccessorIsForgotten() {
+    cast(List.of(StampedChoices.of(Choice.grant("0", "ads"), 2)));
+    cast(crowd(Choice.Action.WITHDRAW, 0, 3));
+    cast(List.of(StampedChoices.of(Choice.grant("0", "training"), 1)));
+    assertThat(ballots.choices().of(0, "ads")).contains(Choice.Action.WITHDRAW);
+    assertThat(ballots.choices().of(0, "training")).contains(Choice.Action.GRANT);
+
+    cast(crowd(Choice.Action.GRANT, 69_999, 4));
+    cast(List.of(StampedChoices.of(Choice.grant("69999", "training"), 1)));
+    assertThat(ballots.choices().of(69_999, "ads")).contains(Choice.Action.GRANT);
+  }
+
+  private static List<StampedChoice> crowd(Choice.Action action, long first, long stamp) {
+    return LongStream.range(first, first + 70_000)
+        .mapToObj(id -> StampedChoices.of(new Choice(id, action, "ads"), stamp))
+        .toList();
+  }
+
+  @Test
   void aWithdrawalThatWasStampedBeforeAResumeIsStampedAgain() {
     Stretches resumed = Stretches.newBuilder().setResumed(5).build();
     ChoiceBatch.Builder batch =
