@@ -16,6 +16,12 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.admin.Outset;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.ChoiceBatch;
+import dev.pmesh.protocol.wire.ConsentsGrpc;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,6 +31,10 @@ import org.junit.jupiter.api.Test;
 class LateGrantsTest extends Restores {
   private static final List<Choice> GRANT = List.of(Choice.grant(MEMBER, "ads"));
   private static final List<Choice> WITHDRAW = List.of(Choice.withdraw(MEMBER, "ads"));
+
+  private static ChoiceBatch unplaced(List<Choice> one, long stamp) {
+    return ChoiceBatch.newBuilder().addChoices(StampedChoices.of(one.get(0), stamp)).build();
+  }
 
   @Test
   void aGrantLiftsOnlyTheWithdrawalsFromBeforeItBegan() throws Exception {
@@ -62,6 +72,22 @@ class LateGrantsTest extends Restores {
 
       assertThatThrownBy(() -> consent.apply(List.of(Choice.erase(MEMBER), GRANT.get(0))))
           .hasMessageContaining("make two changes");
+
+      // A client of an earlier release names no position, so it can only withdraw.
+      Channels channels = plane.own(new Channels(plane.credentials(Role.ADMIN, "admin")));
+      var old = ConsentsGrpc.newBlockingStub(channels.to(plane.address("c0")));
+      long stamp = consent.inForce().edition();
+      await()
+          .atMost(Plane.LONG)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> old.change(unplaced(GRANT, stamp)))
+                      .hasMessageContaining("upgrade it"));
+      await()
+          .atMost(Plane.LONG)
+          .ignoreException(StatusRuntimeException.class)
+          .until(() -> old.change(unplaced(WITHDRAW, stamp)).getNumber() > stamp);
+      await().atMost(Plane.LONG).until(() -> verdict(gateway, "ads") == Outcome.BLOCKED);
     }
   }
 }
