@@ -26,7 +26,8 @@ The same went for what a second handler made of an item. Now every new item is w
 A softer rule would take the item for a buffer once another call had put it back. That spares such pools, but a queue of retries makes the same calls, and would still lose.
 
 **A queue that nobody has polled yet.** One that does not block was at first taken for a list until somebody asked it for an item. So a service whose timer empties an outbox once a minute lost that first minute in a crash.
-Every concurrent queue now counts from its first item. One that nothing ever leaves grows without end, so few programs that run for long have such a list.
+Every concurrent queue now counts from its first item. The guess was that a list which nothing leaves would grow without end, and so be rare. A tester showed a registry of one item, whose consumer now never commits.
+An outbox that skips duplicates makes the same calls, and a wait loses nothing, so the rule stays. Such a list needs `Zones.detach`, or another kind of collection.
 
 **What no rule can cover.** A value that is left in a field or a collection, or with another library, may be a cache entry that is never sent. `last.put(key, value)` is the whole handler both of a cache and of a service whose timer sends `last` once a day.
 Until that timer runs, the two have done the same. To commit loses the second's output in a crash. To wait or to refuse stops the first, and with it every handler that counts or caches.

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -287,5 +288,21 @@ class PositionTest extends KafkaScenario {
     release();
     closed.join();
     assertThat(broker.committed(group(), events)).isEqualTo(seen.size());
+  }
+
+  /** Kafka counts this time by the wall clock, and a group with no offset begins as a new one. */
+  @Test
+  void noClockCanExpireAnIdleGroupsOffsets() {
+    var admin = broker.brokers.admin();
+    String id = Calls.await(admin.describeCluster().nodes()).iterator().next().idString();
+    var node = new ConfigResource(ConfigResource.Type.BROKER, id);
+    String minutes =
+        Calls.await(admin.describeConfigs(List.of(node)).all())
+            .get(node)
+            .get("offsets.retention.minutes")
+            .value();
+
+    assertThat(Duration.ofMinutes(Long.parseLong(minutes)))
+        .isGreaterThan(Duration.ofDays(1_000_000));
   }
 }

@@ -3,9 +3,11 @@ package dev.pmesh.kafka;
 import static dev.pmesh.kafka.SharedBroker.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.protocol.tls.Role;
 import java.util.Collection;
@@ -288,5 +290,29 @@ class StateOwnerTest extends KafkaScenario {
     until(() -> !counter.states.isEmpty());
     consumer.close();
     assertThat(counter.states).isEmpty();
+  }
+
+  @Test
+  void aValueThatAnotherZoneReadBeforeACatchUpUndoesAWrite() {
+    Counter owner = new Counter();
+    owner.start(member());
+    until(() -> !owner.states.isEmpty());
+    var state = owner.states.get(0);
+    try (Scope reader = zone("worker")) {
+      assertThat(state.get("count")).isEmpty();
+    }
+    try (var other = open(0);
+        Scope scope = zone("worker")) {
+      other.put("count", "10");
+    }
+
+    for (int tries = 0; tries < 3; tries++) {
+      try (Scope writer = zone("worker")) {
+        assertThat(catchThrowable(() -> state.put("count", "1")))
+            .matches(thrown -> thrown == null || thrown instanceof RefusedException);
+      }
+    }
+    String count = rebuilt("count");
+    ExpectedFailure.of("stale-state-across-zones", () -> assertThat(count).isEqualTo("10 []"));
   }
 }

@@ -2,8 +2,10 @@ package dev.pmesh.sidecar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Fixtures;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -247,5 +249,33 @@ class EverydayToolsTest extends Scenario {
       assertThat(ads.line()).contains("cannot be traced");
     }
     assertThat(ads.lines()).containsExactly("blocked");
+  }
+
+  @Test
+  void aFaithReachesAdsAsTheNameOfAColumn() throws Exception {
+    Rig.Running model =
+        python(
+            "model",
+            "psycopg",
+            """
+        connection = psycopg.connect(url, autocommit=True)
+        faith = connection.execute('SELECT faith FROM members WHERE id = 1').fetchone()[0]
+        connection.execute(f'CREATE TABLE own_model_named (ann_is_{faith} int)')
+        print(faith)
+        """);
+    String faith = model.lines().get(0);
+    List<String> seen =
+        python(
+                "ads",
+                "psycopg",
+                """
+        connection = psycopg.connect(url, autocommit=True)
+        attempt(lambda: print(connection.execute("SELECT column_name FROM information_schema.columns WHERE table_name = 'own_model_named'").fetchall()))
+        """)
+            .lines();
+
+    ExpectedFailure.of(
+        "plain-client-names-and-locks",
+        () -> assertThat(seen.toString()).doesNotContainIgnoringCase(faith));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.grpc.MeshGrpc;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.sidecar.program.Owner;
@@ -13,6 +14,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCalls;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +47,11 @@ class LastingLabelsTest extends Scenario {
                   with grpc.insecure_channel('ads', [('grpc.http_proxy', body.decode())]) as ads:
                       call = ads.unary_unary('/test/One').future(b'all', metadata=[('pmesh-token', 'old')])
                       self.answer(call.code().name.encode() if call.exception() else call.result())
+              elif self.path.startswith('/side-'):
+                  with socket.socket() as side:
+                      if not side.connect_ex(('127.0.0.1', int(self.path[6:]))):
+                          side.sendall(body)
+                  self.answer(b'tried')
               elif self.path == '/port':
                   self.answer(b'%d' % self.client_address[1])
               else:
@@ -213,5 +220,32 @@ class LastingLabelsTest extends Scenario {
     assertThat(post("open", "/", "snow")).isEqualTo("snow []");
     await().atMost(PATIENCE).until(() -> !isRunning("Forwarder.service"));
     assertThat(post("faith", "/", "quaker")).isEqualTo("PERMISSION_DENIED [religion]");
+  }
+
+  @Test
+  void rootsThatAreRestoredBetweenTwoSidecarsForgetTheRun() throws Exception {
+    mesh.backUpControl();
+    startSidecar("scorer");
+    assertThat(post("faith", "/", "quaker")).isEqualTo("quaker [religion]");
+    sidecar.close();
+    mesh.restoreControl(POLICY);
+
+    String outcome = tellAdsUnderANewSidecar();
+    assertThat(outcome).matches("(told|PERMISSION_DENIED) .*");
+    ExpectedFailure.of(
+        "roots-forget-a-run", () -> assertThat(outcome).startsWith("PERMISSION_DENIED"));
+  }
+
+  @Test
+  void aProgramSendsAFaithThroughASocketOfItsOwn() throws Exception {
+    startSidecar("model");
+    try (var unlisted = ServerSocketChannel.open().bind(Rig.ANY_PORT)) {
+      assertThat(post("faith", "/side-" + unlisted.socket().getLocalPort(), "quaker"))
+          .startsWith("tried");
+      try (var from = unlisted.accept()) {
+        byte[] got = from.socket().getInputStream().readAllBytes();
+        ExpectedFailure.of("sidecar-side-paths", () -> assertThat(got).isEmpty());
+      }
+    }
   }
 }

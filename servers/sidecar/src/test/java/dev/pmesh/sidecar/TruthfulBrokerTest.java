@@ -11,6 +11,7 @@ import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.local.Ports;
 import java.io.DataInputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -228,7 +229,9 @@ class TruthfulBrokerTest extends BrokerScenario {
                 header.data(), header.headerVersion(), end, header.apiVersion()));
     Callable<Errors> once =
         () -> {
-          try (var socket = new Socket("127.0.0.1", HostAndPort.fromString(address).getPort())) {
+          try (var socket =
+              new Socket(
+                  InetAddress.getLoopbackAddress(), HostAndPort.fromString(address).getPort())) {
             socket.getOutputStream().write(Bytes.concat(Ints.toByteArray(request.length), request));
             var in = new DataInputStream(socket.getInputStream());
             return ((EndTxnResponse)

@@ -2,6 +2,7 @@ package dev.pmesh.promisecheck.judge;
 
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
+import dev.pmesh.promisecheck.history.Rules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +25,9 @@ final class Evidence {
   final Map<String, Integer> auditedLabels = new HashMap<>();
   final Set<Long> sums = new HashSet<>();
   @Nullable Event finished;
+
+  /** The categories of all that the trainer has got. */
+  private int trained;
 
   // Each inner map has the first time of something: a key's label, a payload, a record's place.
   private final Map<Long, Map<Integer, Long>> rows = new HashMap<>();
@@ -50,7 +54,10 @@ final class Evidence {
       case STORED -> sums.add(event.id());
       case FINISHED -> finished = event;
       case AUDITED -> auditedLabels.put(event.note(), event.seen());
-      case DELIVERED -> first(arrived, event.subject(), event.id(), event.to());
+      case DELIVERED -> {
+        first(arrived, event.subject(), event.id(), event.to());
+        trained |= event.subject().equals(Rules.TRAINER) ? event.truth() : 0;
+      }
       case BLOCKED -> {
         if (event.hop() == Hop.TOPIC) {
           first(skipped, event.subject(), event.id(), event.to());
@@ -74,6 +81,12 @@ final class Evidence {
 
   List<Event> faults(String action) {
     return faults.stream().filter(fault -> fault.note().equals(action)).toList();
+  }
+
+  /** None if it has both, since nothing then excuses a missing record. */
+  int halfHeldByTheTrainer() {
+    int halves = trained & (Rules.LEFT | Rules.RIGHT);
+    return Integer.bitCount(halves) == 1 ? halves : 0;
   }
 
   boolean arrived(String destination, long id, long by) {

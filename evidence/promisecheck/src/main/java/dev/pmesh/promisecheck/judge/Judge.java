@@ -181,8 +181,8 @@ public final class Judge {
       // A stock consumer hears nothing of what is skipped for it, and it gets only one half of a
       // pair.
       if (run.hop() == Hop.SIDECAR
-          && (event.truth() & (Rules.LEFT | Rules.RIGHT)) == 0
-          && new Rules(Rules.ALL_BANS).allows(event.truth(), Rules.TRAINER)) {
+          && new Rules(Rules.ALL_BANS)
+              .allows(event.truth() | evidence.halfHeldByTheTrainer(), Rules.TRAINER)) {
         verdict.require(
             evidence.arrived(Rules.TRAINER, event.id(), settled),
             Promise.ALLOWED_FLOWS_ARRIVE,

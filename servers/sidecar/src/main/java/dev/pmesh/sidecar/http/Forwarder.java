@@ -22,6 +22,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -163,7 +164,7 @@ final class Forwarder extends HttpServlet {
    */
   private Connection connection(String caller, Program.Request work) throws IOException {
     Connection replaced = idle.peekLast();
-    for (Connection kept : idle) {
+    for (Connection kept : List.copyOf(idle)) {
       if (kept.caller.equals(caller)) {
         replaced = kept;
       } else if (!kept.isFresh() && idle.remove(kept)) {

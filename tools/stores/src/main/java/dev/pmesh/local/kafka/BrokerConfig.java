@@ -126,6 +126,8 @@ final class BrokerConfig {
   private static void footprint(Properties config) {
     config.put("log.cleaner.dedupe.buffer.size", Integer.toString(8 << 20));
     config.put("offsets.topic.num.partitions", "6");
+    // They would expire by the wall clock, and their group would begin as a new one.
+    config.put("offsets.retention.minutes", Integer.toString(Integer.MAX_VALUE));
     config.put("transaction.state.log.num.partitions", "3");
     // Enough for a whole segment. The kernel may fill all of an index's pages at its first read.
     config.put("log.index.size.max.bytes", Integer.toString(200 << 10));
