@@ -18,4 +18,7 @@ And in no zone, a value that a scope returns to a method whose variables are not
 
 Final fields therefore have read barriers, which end at one bit unless a field of that name has a stamp.
 
+**A first version went too far.** It also took a method that was running when the agent attached for an untracked one. A client whose `main` asked for a faith and then for a name was blocked at the second,
+as `ProfilesApplicationTest` showed. Such a method's variables stay [unseen](bugs/unseen-places.md), as they were.
+
 **What is left.** An object that woven code makes inside a zone, and hands only to plumbing, has no stamp.

@@ -63,6 +63,7 @@ public final class HeapBarriers implements Weaving {
       return;
     }
     weaving = true;
+    LateAttach.noteTheStack();
     QuickCompiler.useForWeaving(instrumentation);
     Transformer transformer = new Transformer(new LoadedConstants(instrumentation));
     Backing.listThePlain();

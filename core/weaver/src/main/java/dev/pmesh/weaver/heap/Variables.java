@@ -159,7 +159,7 @@ final class Variables implements Runnable {
     if (statement != null && !anyReturned) {
       anyReturned = true;
     }
-    if (statement != null && caller == null) {
+    if (statement != null && caller == null && !LateAttach.isTheCaller()) {
       UNCLAIMED.set(unclaimed().join(statement.label));
     }
   }
