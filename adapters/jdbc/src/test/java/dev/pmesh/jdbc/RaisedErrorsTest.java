@@ -8,6 +8,7 @@ import com.google.common.base.Throwables;
 import dev.pmesh.enforcer.FlowException;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +32,16 @@ class RaisedErrorsTest extends OnDatabase {
       assertThat(failure).as(code).isInstanceOf(FlowException.class);
     }
     assertThatThrownBy(() -> rename("matcher", "53400")).hasMessageContaining("quaker");
+  }
+
+  @Test
+  void triggerThatReadsOneRowNeedsOnlyThatMembersConsent() throws SQLException {
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + Site.POLICY);
+    raise("AFTER", "city");
+    assertFails("23514", () -> rename("ads", "23514"));
+
+    site.mesh.withdraw(1, "ads");
+    assertBlocked(() -> rename("ads", "23514"));
   }
 
   private void raise(String when, String column) throws SQLException {

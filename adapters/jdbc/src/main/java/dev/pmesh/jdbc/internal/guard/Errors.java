@@ -116,7 +116,8 @@ record Errors(Session session, Plans plans) {
       Access access = session.access();
       Footprint footprint = footprint(access, plan, state);
       String labels = access.run(footprint.probe().text()).get(0);
-      new Clearance(readers(state), footprint, new RowLabels(footprint).addList(labels)).deliver();
+      new Clearance(readers(state, plan), footprint, new RowLabels(footprint).addList(labels))
+          .deliver();
     } catch (SQLException unlabelled) {
       // What was cancelled must not run again.
       if (Stop.of(unlabelled) == Stop.STALE && !state.equals(CUT_SHORT)) {
@@ -136,11 +137,19 @@ record Errors(Session session, Plans plans) {
     }
   }
 
-  /** A broken constraint quotes only the statement's own rows, and a timeout none. */
-  private Readers readers(String state) {
+  /**
+   * A broken constraint quotes only the statement's own rows, as does a trigger that reads no
+   * others. A timeout quotes none.
+   */
+  private Readers readers(String state, @Nullable Plan plan) {
+    boolean ofOwnRow =
+        state.equals(RAISED)
+            && plan instanceof WritePlan write
+            && write.isSelfLabelled()
+            && write.ripples() == null;
     Readers readers = session.readers();
     return readers.about(
-        state.startsWith("23")
+        ofOwnRow || state.startsWith("23")
             ? new Attribution(
                 readers.attribution().known(),
                 FOREIGN_KEY.contains(state) ? Subjects.NOBODY : Subjects.UNKNOWN)
