@@ -6,6 +6,6 @@
 
 **Fix.** They believe a [position](../positions.md) at any time.
 
-**Cost.** A service's stolen key can suspend the roots at any time, until it is revoked.
+**Cost.** A service's stolen key can suspend the roots at any time, until it is revoked. So suspended roots now take revocations.
 
 **Test.** `LeaseTest.aHolderOfALostEditionDoesNotAnswerForTheOneThatReusesItsNumber`, `WardensWitnessTest`.

@@ -1,7 +1,6 @@
 package dev.pmesh.audit.copies;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -33,6 +32,7 @@ record Declaration(List<String> tables, boolean more) {
   }
 
   private static String after(String mark, String text) {
-    return Iterables.getLast(Splitter.on(mark).limit(2).split(text));
+    int at = text.indexOf(mark);
+    return at < 0 ? text : text.substring(at + mark.length());
   }
 }

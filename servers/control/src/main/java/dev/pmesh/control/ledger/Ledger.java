@@ -417,15 +417,13 @@ public final class Ledger {
     return reserves.file(filing, inForce().edition(), view.directory);
   }
 
+  /** Also while suspended, since the stolen key may be what suspends the roots. */
   private void revoke(Revocations added, long caller) {
-    if (view.suspended) {
-      throw Seeds.suspended();
-    }
     Directory next = Revoking.asked(view.directory, added, caller);
     if (!next.equals(view.directory)) {
       publish(next);
 
-      if (view.policy.version() > 0) {
+      if (view.policy.version() > 0 && !view.suspended) {
         ballots.publish(inForce());
       }
     }

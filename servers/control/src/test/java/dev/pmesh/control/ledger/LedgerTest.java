@@ -50,7 +50,9 @@ class LedgerTest {
     Ledger restored = new Ledger(backup);
     restored.apply(Ledger.command().setRecalled(Memory.of(live.view().directory())).build());
 
-    for (Ledger root : List.of(live, new Ledger(live.save()), restored)) {
+    Ledger suspended = new Ledger(backup.toBuilder().setSuspended(true).build());
+    suspended.apply(revoke.build());
+    for (Ledger root : List.of(live, new Ledger(live.save()), restored, suspended)) {
       assertThat(root.apply(thiefs).getMessage()).contains("is revoked");
       assertThat(root.apply(thiefs.toBuilder().setCaller(1).build()).getCode()).isZero();
     }
