@@ -1,6 +1,7 @@
 package dev.pmesh.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.protocol.tls.Role;
@@ -21,7 +22,11 @@ class ConsentPageTest extends InBrowser {
 
   @Test
   void anAdminWithdrawsOverHttpAndAnAuditorSeesTheMembersChoices() throws Exception {
-    mesh.admin.apply(CONSENTING);
+    // The gateway has just begun, so the roots may learn of it only during the change.
+    await()
+        .atMost(LiveMesh.PATIENCE)
+        .ignoreExceptionsMatching(e -> String.valueOf(e).contains("Apply the same text again"))
+        .untilAsserted(() -> mesh.admin.apply(CONSENTING));
     Gate gate = mesh.gateway.gate();
     eventually(
         () -> {
