@@ -3,6 +3,7 @@ package dev.pmesh.local.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.keeper.History.Era;
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Reply;
@@ -94,6 +95,13 @@ class RulesTest {
     Holding backup = new Holding(5, 90, OLD, true, false, Verdict.PENDING);
     assertThat(outcome(returned(0, backup), returned(1, NOTHING), returned(2, NOTHING)))
         .isEqualTo("doubts");
+  }
+
+  @Test
+  void twoDisksOfWhichTheRootsKnowNothingAreInDoubtToo() {
+    Holding unproved = held(5, 90).judged(Verdict.UNKNOWN);
+    String outcome = besideAWholeCopy(unproved, unproved);
+    ExpectedFailure.of("unseen-rollbacks", () -> assertThat(outcome).isEqualTo("doubts"));
   }
 
   private static String besideAWholeCopy(Holding one, Holding other) {
