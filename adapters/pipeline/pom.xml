@@ -54,5 +54,10 @@
       <artifactId>pmesh-local</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-expected</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

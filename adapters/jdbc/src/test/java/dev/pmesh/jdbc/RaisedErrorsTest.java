@@ -37,7 +37,10 @@ class RaisedErrorsTest extends OnDatabase {
   @Test
   void triggerThatReadsOneRowNeedsOnlyThatMembersConsent() throws SQLException {
     site.mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + Site.POLICY);
-    raise("AFTER", "city");
+    site.mesh.withdraw(2, "ads");
+    raise("AFTER", "city || (SELECT city FROM members WHERE id = 2)");
+    assertBlocked(() -> rename("ads", "23514"));
+    raise("AFTER", "city || ' is full'");
     assertFails("23514", () -> rename("ads", "23514"));
 
     site.mesh.withdraw(1, "ads");

@@ -49,6 +49,23 @@ class UntracedTest extends OnDatabase {
         Site.POLICY.replace("service, carrier: true", "service, carrier: true, observe: true"));
   }
 
+  @Test
+  void aTableIsRefusedOnceAnErasedMembersRowIsBack() throws SQLException {
+    site.mesh.apply(
+        "consent: {ads: opt_out}\nsubjects: {members: id}\n"
+            + Site.POLICY.replace(
+                "service, carrier: true", "service, carrier: true, observe: true"));
+    String read = "SELECT city FROM ONLY members";
+    site.mesh.erase(9);
+    try (Connection operator = site.operator()) {
+      var erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
+      assertThat(erasure.erase("9", "ops", record -> {})).containsKey("members");
+    }
+    assertThat(site.ask("app", read).rows()).hasSize(3);
+    site.admin("INSERT INTO members (id, city) VALUES (9, 'Bern')");
+    assertFails("55000", () -> site.ask("app", read));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

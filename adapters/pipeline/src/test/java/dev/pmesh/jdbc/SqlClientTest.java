@@ -13,6 +13,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.pipeline.Row;
 import dev.pmesh.pipeline.SqlClient;
@@ -20,6 +21,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -521,6 +523,23 @@ class SqlClientTest extends OnDatabase {
     clients.close();
     assertThat(stateOf(clients.ask("app", READ, 0L))).isEqualTo("08003");
     assertThat(stateOf(clients.ask("app", "SELECT 1"))).isEqualTo("08003");
+  }
+
+  @Test
+  void anUnguardedClientNoticesThatAColumnWasRetyped() throws Exception {
+    var plain = server.plain(Site.newDatabase(server), Role.OPERATOR, "ops");
+    try (SqlClient client =
+            SqlClient.newBuilder(plain).timeout(Duration.ofMinutes(1)).buildUnguarded();
+        Connection operator = plain.getConnection()) {
+      Site.run(operator, "CREATE TABLE notes AS SELECT 1::int8 id, 7::numeric body");
+      for (int run = 0; run < 3; run++) {
+        client.query(READ, 1L).toCompletableFuture().get();
+      }
+      Site.run(operator, "ALTER TABLE notes ALTER body TYPE text USING '02134'");
+
+      String row = client.query(READ, 1L).toCompletableFuture().get().get(0).toString();
+      ExpectedFailure.of("retyped-column-read-wrongly", () -> assertThat(row).isEqualTo("[02134]"));
+    }
   }
 
   @Test

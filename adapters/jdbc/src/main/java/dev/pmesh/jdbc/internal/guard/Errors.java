@@ -143,10 +143,7 @@ record Errors(Session session, Plans plans) {
    */
   private Readers readers(String state, @Nullable Plan plan) {
     boolean ofOwnRow =
-        state.equals(RAISED)
-            && plan instanceof WritePlan write
-            && write.isSelfLabelled()
-            && write.ripples() == null;
+        state.equals(RAISED) && plan instanceof WritePlan write && write.reachesOnlyItsRows();
     Readers readers = session.readers();
     return readers.about(
         ofOwnRow || state.startsWith("23")

@@ -266,7 +266,7 @@ final class Session {
           entries.forEach(entry -> entry.joinInto(zone, readers));
           transaction.joinSettings(plan);
           if (gate.policy().consent().isUsed()) {
-            requireSwept(plan);
+            requireSwept(plan.footprint());
             ErasedRows.block(gate, plan, entries);
             attribute(Attribution.pinned(gate.policy(), plan, entries));
           }
@@ -363,12 +363,12 @@ final class Session {
     if (!gate.policy().consent().isUsed()) {
       return execution.run(plan, parameters);
     }
-    requireSwept(plan);
+    requireSwept(plan.footprint());
     return new Screening(this, plans, plan, parameters).run(execution);
   }
 
-  private void requireSwept(Plan plan) throws SQLException {
-    Footprint.Sources sources = plan.footprint().sources(gate.policy());
+  void requireSwept(Footprint footprint) throws SQLException {
+    Footprint.Sources sources = footprint.sources(gate.policy());
     if (!sources.areSwept()) {
       Sweeps.admit(access(), Maps.transformValues(sources.whose(), Whose::column), gate::policy);
     }

@@ -173,6 +173,7 @@ final class Untraced {
 
     List<Input> written = new ArrayList<>();
     Footprint footprint = footprint(plans, before, written, refusal);
+    session.requireSwept(footprint);
     List<String> changed = written.stream().map(input -> input.table().name()).toList();
     if (OpaqueCalls.mayBeReachedFrom(sql.text() + " " + changed, session.own())) {
       gain(gate.policy().anything());

@@ -184,6 +184,13 @@ final class WritePlan implements Plan {
     return triggered != null ? triggered : Plan.super.reach();
   }
 
+  /** Whether neither it nor its triggers read or write any row but those that it labels. */
+  boolean reachesOnlyItsRows() {
+    return selfLabelled
+        && written.size() == 1
+        && reach().inputs().stream().skip(footprint.inputs().size()).noneMatch(Input::probed);
+  }
+
   /** Whether the guard has more to do around each run of it. */
   boolean isAttended() {
     return ripples != null || analysis.skipsLocked() || analysis.advisory();
