@@ -17,6 +17,8 @@ Its single commits were lost, and it is one commit, 0ec81624. Commits that older
 | 8d4a3773 | Tuning of the sidecar's memory, the compiler and futures' marks |
 | 4847f75b | [Tuning of arrays' stamps and the table of cells](agent-cost.md#the-third-round) |
 
+`route:unzoned` and sources by a request's path went too, once [each](bugs/unzoned-unlabels-rabbit.md) had [leaked](bugs/hidden-method-skips-route-source.md).
+
 **What it cost.** The run that held 120,000 requests a second had the first and the third, so that figure is not this code's.
 
 **A wrong guess** was that its fixes were safe because they had passed the tests. Three independent testers (models) were aimed at it for 45 minutes, and found 27 bugs, most of them in that work.

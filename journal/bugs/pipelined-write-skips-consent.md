@@ -10,3 +10,4 @@ A check in `Trip` alone would have left [the race](short-write-outruns-withdrawa
 **Cost.** About one more check for each such write.
 
 **Test.** `ConsentOfWritesTest.writeAfterAWithdrawalIsBlocked` runs a pipe, one statement, a batch and a transaction. The pipe fails without the fix.
+One finder's case passes. The other's shows no leak, and fails on [a needless block](caught-block-raises-thread.md).

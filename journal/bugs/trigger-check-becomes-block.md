@@ -5,6 +5,7 @@
 **Cause.** Each raised error counted as that of unknown members.
 
 **Fix.** If the write is of one row by its key, and its triggers read no other, the error is that row's member's.
+My first form passed its test and failed the finder's case, whose trigger has a string literal.
 
 **Cost.** None.
 

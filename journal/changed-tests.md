@@ -1,0 +1,41 @@
+# Are the changed tests as strict as before?
+
+A fault test may not be eased, and somebody who did not write a change to one must check it. An independent tester (a model), which wrote none of the code, **read these changes and did not run them**. The remedies are untried too.
+
+It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("recent" below) and in 0ec81624, and the earlier changes to fault tests that nobody else had checked. Of 64be5a2b it read only part of the simulation's changes.
+"Intended" means that the test follows an intended change of behaviour. Commits' new test files were not judged.
+
+| Change | Commit | Verdict | Why | To give the strictness back |
+| --- | --- | --- | --- | --- |
+| The promise check's `Machine` and `Victim` spoil no root's disk while another root is not yet a member again | 0ec81624 | **Weaker** | Two bad disks of three are outside the promises, but the rule also stops two of five, as in `ShortRunTest`, and a root that never rejoins only ends a background thread, after which other roots' disk faults become plain kills. | Allow a minority of bad disks, counting the victim's. Fail the run if a root has not rejoined by its end. |
+| The stall rule excuses `TOPIC ads` while two control nodes are down in a blackout | 4f5fbd3f | **Weaker** | The rule and the manual were changed to fit a failure: that consumer's allowed records may wait out the blackout, as may those of `TOPIC trainer` by now. The README states the exception, and the changelog's promise of "over a minute" does not. | Judge both flows by the old rule too, and report that as an expected failure. |
+| `Clients.piped` tries again if statements want the pool | 2e27e3e8, ed792a9b | **Weaker** | Values are checked in every try, but any use of the pool is forgiven, and only the test's timeout now limits the tries. So a fallback that happens once, as after a failover or a change of type, passes. | Try again only if a statement passed its time limit, and only once. |
+| `SqlClientTest`'s insert of all types becomes an upsert | 2e27e3e8 | **Weaker** | A second try changes only column `a`, so it may read back values that the pool wrote. | Restore the insert, with a new id for each try. |
+| The stand-in's `ShardLoader` waits 60 s for the roots, from 6 s | 0ec81624 | **Weaker**, in set-up | The limit was raised after failures that were not traced, so roots with no fault may be silent for a minute unnoticed. | Keep the patience, but time `raise`, and count over 6 s as a failure in the verdict. |
+| `WitnessedRootsTest` commits its resume without the command or the fence | 6093e788 | **Weaker** | Other tests wait for a resume's fence, but none was found that runs `policy apply --resume`. | Restore the one line. It costs about a minute. |
+| `TrueAnswersInFaultsTest` waits for all roots, and for its first answer | 5e091c60 | **Weaker**, slightly | The wait for all roots is sound, but healthy roots may now also fail the first requests. | Drop `eventually` around the first 200. |
+| `OldVoterTest` and `TwoDisksTest` choose brokers by role | a785d297, 3b207278 | **Weaker**, slightly | The assertions stand, but the old or found disk is now always the leader's, where an election could have made it a follower's. | Run those two cases for both roles. |
+| `WithdrawnMembersTest` compares Java's keys with `pmesh.exact_member` in place of `pmesh.member` | 0ec81624 | **Weaker**, slightly | Erasure and the guard still use `pmesh.member`, whose keys for padded ids that list no longer checks. | Also compare `pmesh.member` with the plain id's key. |
+| `WeakTableTest` loses three tests with the tuning that they came with | Recent | **Weaker**, slightly | Two also check what must hold without the tuning: that threads agree on a cell, and that an array is labelled if its maker leaves the zone. | Restore `threadsAgreeOnEachCellWhileTheTableIsRebuilt`, and the check of the label in `alsoIfItsMakerLeavesTheZoneBeforeItReturns`. |
+| The promise check's `Judge` demands only the half of a forbidden pair that the trainer holds; `StockKafkaClientsTest` expects an age after a city to be skipped | Recent | Intended; not in the changelog | Both had demanded [a forbidden combination](bugs/combination-passes-in-parts.md). The judge still passes a trainer that gets both halves, which it should now fail. | |
+| `ConsentPageTest` applies its policy again when the roots ask for that | Recent | Intended; not in the changelog | Only that one message is retried, in set-up, since naming a table's members now makes earlier copies. | |
+| `ConsentPageTest`'s member has no markup in her id; `WithdrawnMembersTest` uses `Ids.AS_WRITTEN` | Recent | Intended; in the changelog | Such ids are now refused as mangled, and the page's escaping is still checked by a look-up. | |
+| `BareItemsTest` expects a list or a new pool item to hold its input | Recent, 0ec81624 | Intended; in the changelog | The opposite is asserted as exactly, and an expected failure becomes an assertion. | |
+| `SettingsTest`, `UnprovenEndTest` and the benchmark `SidecarHops` no longer set `acks=1` through the public API | Recent | Intended; in the changelog | A new test asserts the refusal, and `UnprovenEndTest` still makes its unsafe write. The benchmark's Kafka figures cannot be compared with earlier ones. | |
+| `BallotsTest` expects a late grant to be doubted alone; `AdminApiTest` allows `Consents/Before`, and has a root report its disk by another command | Recent | Intended; the changelog has the grants and imports | The overtaken withdrawal must still stand, and each role's calls are still listed exactly. | |
+| `ConsentTest`, `EntriesOfABatchTest`, `ConsentPlaneTest` and `ConsentCommandsTest`, on batches and padded ids | Recent, 0ec81624 | Intended; in the changelog | A batch now ends at a withdrawal and a padded id has its own key, and both are asserted exactly. | |
+| `ReactiveStreamsTest` and `JobsTest` lose their tests of sources by path and of `route:unzoned` | Recent | Intended; not in the changelog, as no release had them | Both features were taken out. | |
+| `ForeignFilesTest` loses its tests of seals; five other tests of files mark their places `stateless` | 0ec81624 | Intended; in the changelog | Files in other listed places are now always restricted, which new assertions check. | |
+| `RepliesTest`'s running child | 0ec81624 | Intended; in the changelog | Output now passes through the service, and the test checks content, label and exit code, also with no lease. | |
+| `FirstUseTest` is rewritten; `Plane`, `ClassArchiveTest` and `Fleet` hand the proof down | 0ec81624 | Intended; in the changelog | The proof is no longer on a disk, so tests of processes replace those of copied folders. | |
+| `SilentPeerTest` calls until one call fails | 63cde756 | Intended; in the changelog | Instances no longer take strict turns, and a call with no deadline must still end as `UNAVAILABLE` within the same time. | |
+| The stall rule in runs of `stores` | 2589f8ed | As strict | It is stricter: control nodes had excused every flow there, and a single broker excuses nothing now. It inherits the exception of 4f5fbd3f. | |
+| The stand-in's `Faults` asks once for a shard's primary | Recent | As strict | The primary is still hit on time, and its successor is no longer hit by accident. | |
+| The simulation's `RootProcess` and mutant `5-warden`; the models' list | Recent | As strict | The first two match the product's new code, and the list only gains cases. | |
+| `RulesTest`, `RetentionClockTest`, `RewindsTest`, `LedgerTest`, `SimulatedNetworkTest`, `EdgeMembersTest`, `MembersRecordsTest`, `TransferContract`, `KnownIssuesTest` | Recent, 0ec81624 | As strict | Each keeps what it checked, and gains cases, seeds or assertions. | |
+| Runs with a timetable get eight cores each | 1b2a4579, b5d43728, fed1f9ae | As strict | Limits, seeds and their own load are unchanged, and only other jobs' chance load is gone. That avoids the stall of 20.5 s, and does not explain it. | |
+| `CrashRecoveryTest` rebuilds its standby a second later | f435d218 | As strict | It is an expected failure, and the wait makes the open bug show each time. No test says whether trusting a standby that was rebuilt within the token's second is safe. | |
+| `SharedStreamsTest` drops `bufferTimeout` | c2e5b45d | As strict | The item still passes a buffer and a timer's thread, under the same assertions. No test uses that operator now. | |
+| `FrozenExitTest` and the exits' fixtures wait for a full pipe and for the watchdog | facbf276, 6df64aaa | As strict | The waits make sure that the freeze falls where it was meant to, and no assertion is looser. | |
+| The promise check, `FrozenExitTest` and `FrozenEngineTest` keep a term of 5 s and no reserves | 64be5a2b | As strict | These are their former settings, under which a freeze outlasts a lease. They do not test the shipped defaults. | |
+| All other changed tests and checkers | Recent, 0ec81624, 2e27e3e8 | As strict | They add tests or assertions, move code, follow a signature, or change only how jobs and services are placed. | |
