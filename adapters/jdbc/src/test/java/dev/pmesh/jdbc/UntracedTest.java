@@ -56,10 +56,11 @@ class UntracedTest extends OnDatabase {
             + Site.POLICY.replace(
                 "service, carrier: true", "service, carrier: true, observe: true"));
     String read = "SELECT city FROM ONLY members";
+    assertThat(site.ask("app", read).rows()).hasSize(3);
     site.mesh.erase(9);
     try (Connection operator = site.operator()) {
       var erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
-      assertThat(erasure.erase("9", "ops", record -> {})).containsKey("members");
+      assertThat(erasure.erase("9", "ops", record -> {})).isEmpty();
     }
     assertThat(site.ask("app", read).rows()).hasSize(3);
     site.admin("INSERT INTO members (id, city) VALUES (9, 'Bern')");
