@@ -8,4 +8,4 @@
 
 **Cost.** More waivers, also after Spring's migrations. The search reads the whole audit wherever there is a database.
 
-**Test.** `CopiesTest.aTableThatWasWrittenPastTheGuardMayHoldACopyOfAnySource`.
+**Test.** `CopiesTest.aTableThatWasWrittenPastTheGuardMayHoldACopyOfAnySource`. `PrivacyAnswersTest` failed on this fix, since the stand-in loads its tables so. It now expects exactly those too.

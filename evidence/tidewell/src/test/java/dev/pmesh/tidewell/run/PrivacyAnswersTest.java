@@ -168,11 +168,17 @@ class PrivacyAnswersTest {
         .contains("analyst", "analytics_log");
 
     CopiesView copies = CopiesView.of(admin.copies(AdminClient.change(candidate)));
+    Stream<String> traced =
+        reached.stream().filter(name -> policy.destination(name).kind().isStore());
+    // These were loaded past the guard, so nothing shows where their rows came from.
+    Stream<String> loaded =
+        Stream.concat(
+            Stream.of("beliefs"),
+            workload.warehouse().tables().stream().map(table -> table.name()));
     assertThat(copies.stores())
         .filteredOn(stores -> !stores.path().isEmpty())
         .flatExtracting(CopiesView.Stores::names)
-        .containsExactlyInAnyOrderElementsOf(
-            reached.stream().filter(name -> policy.destination(name).kind().isStore()).toList());
+        .containsExactlyInAnyOrderElementsOf(Stream.concat(traced, loaded).toList());
     assertThat(copies.gaps()).as("every enforcer was stopped in order").isEmpty();
     assertThatThrownBy(() -> admin.apply(candidate)).hasMessageContainingAll("activity", "tastes");
   }
