@@ -6,8 +6,7 @@
 
 **Cause.** A removed key keeps its stamp, up to 100,000 for each map.
 
-**Fix.** A hash map has one label for all keys once it has stamped 512, and 32 more for each entry that it ever held at once. To drop the stamps of absent keys was rejected: a stamp is set before its entry is there, and an absence can tell something too.
+**It is open. The first fix was undone.** It gave a map one label for all keys once it had stamped 512, and 32 more for each entry that it ever held at once. That [blocked public requests](in-flight-map-blocks-public.md) within seconds of load, which is worse.
+To drop the stamps of absent keys was rejected: a stamp is set before its entry is there, and an absence can tell something too. The next try is to fold only those into one stamp.
 
-**Its cost.** A small map whose keys come and go has one label sooner.
-
-**Test.** `SameResultsTest`.
+**Test.** `SameResultsTest`, as an expected failure.

@@ -2,8 +2,6 @@ package dev.pmesh.weaver.heap;
 
 import dev.pmesh.policy.Label;
 import java.lang.ref.WeakReference;
-import java.util.HashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The stamps of one object. They are read with no lock. */
@@ -11,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 final class Cell extends WeakReference<Object> {
   /** Past this many, a map has one stamp for all its keys. A key takes about 150 bytes. */
   static final int MAX_KEYS = 100_000;
-
-  private static final int LEAST_KEYS = 512;
-  private static final int KEYS_FOR_EACH_ENTRY = 32;
 
   /** Of writes to the object as a whole, and to the fields that have no shadow. */
   private volatile @Nullable Stamp whole;
@@ -23,7 +18,6 @@ final class Cell extends WeakReference<Object> {
 
   private volatile @Nullable Part @Nullable [] keys;
   private int keyCount;
-  private int mostEntries;
 
   /** Whether the object was an empty buffer or collection when it was first stamped. */
   volatile boolean beganEmpty;
@@ -97,29 +91,15 @@ final class Cell extends WeakReference<Object> {
       Part part = findKey(key);
       if (part != null) {
         part.stamp = Stamp.raised(part.stamp, site, label, request);
-      } else if (keyCount < mostKeys()) {
+      } else if (keyCount < MAX_KEYS) {
         addKey(key, new Stamp(site, label, request, null));
       } else {
         for (Stamp each = anyKey; each != null; each = each.next()) {
           write(each.site(), each.label(), each.request());
         }
         keys = null;
-        keyCount = MAX_KEYS;
       }
     }
-  }
-
-  /**
-   * A key that is removed keeps its stamp, so a map whose keys come and go has one for all sooner.
-   */
-  private long mostKeys() {
-    Object map = get();
-    long size =
-        map instanceof ConcurrentHashMap<?, ?> shared
-            ? shared.mappingCount()
-            : map instanceof HashMap ? Scratch.sizeOfHashMap(map) : MAX_KEYS;
-    mostEntries = (int) Math.min(MAX_KEYS, Math.max(mostEntries, size));
-    return Math.min(MAX_KEYS, LEAST_KEYS + KEYS_FOR_EACH_ENTRY * mostEntries);
   }
 
   private void addKey(int key, Stamp stamp) {

@@ -1,7 +1,5 @@
 package dev.pmesh.weaver.heap;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.runtime.Members;
 import java.io.ByteArrayOutputStream;
@@ -51,10 +49,6 @@ final class Scratch {
         && (cell.beganEmpty || Actor.labelOfWrites(Custody.peekZone()) == null)) {
       cell.forgetContents();
     }
-  }
-
-  static int sizeOfHashMap(Object map) {
-    return Memory.LINKED.number(map, requireNonNull(SIZES.get(HashMap.class)));
   }
 
   /** It calls no method of the object, which may be a test's spy. */
