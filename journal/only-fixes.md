@@ -22,3 +22,18 @@ Its single commits were lost, and it is one commit, 0ec81624. Commits that older
 **What it cost.** The run that held 120,000 requests a second had the first and the third, so that figure is not this code's.
 
 **A wrong guess** was that its fixes were safe because they had passed the tests. Three independent testers (models) were aimed at it for 45 minutes, and found 27 bugs, most of them in that work.
+
+## What the fixes cost
+
+[The main job](../docs/performance.md#the-main-job) ran at 135fd41f and f3537a03 in turn, three times each. The host withheld 7% of the cores in the second run of the new code.
+
+| Runs 1; 2; 3 | 135fd41f | f3537a03 |
+| --- | --- | --- |
+| Tax | 1.40; 1.39; 1.40 | 1.46; 2.79; 1.53 |
+| Guarded p99, ms | 64; 56; 56 | 55; 124; 57 |
+| The baseline's | 46; 41; 40 | 38; 45; 37 |
+| Guarded CPU a request, µs | 3,361; 3,213; 3,178 | 3,348; 3,410; 3,357 |
+| CPU ratio | 1.35; 1.37; 1.37 | 1.39; 1.29; 1.44 |
+| Violations; needless blocks | 0; 0 | 0; 0 |
+
+So a request takes about 4% more CPU, by the medians. The tax is worse in every run, in the two quiet ones because the baseline was faster. No single fix was timed, and this job uses no consent.
