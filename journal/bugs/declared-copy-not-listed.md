@@ -9,3 +9,4 @@
 **Cost.** More waivers, also after Spring's migrations. The search reads the whole audit wherever there is a database.
 
 **Test.** `CopiesTest.aTableThatWasWrittenPastTheGuardMayHoldACopyOfAnySource`. `PrivacyAnswersTest` failed on this fix, since the stand-in loads its tables so. It now expects exactly those too.
+An independent tester (a model) judged that weaker, since a declaration hid the recorded way to `tastes`. So a recorded way now comes first, and the test asserts the ways.

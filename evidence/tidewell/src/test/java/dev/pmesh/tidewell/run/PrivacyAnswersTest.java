@@ -179,6 +179,10 @@ class PrivacyAnswersTest {
         .filteredOn(stores -> !stores.path().isEmpty())
         .flatExtracting(CopiesView.Stores::names)
         .containsExactlyInAnyOrderElementsOf(Stream.concat(traced, loaded).toList());
+    assertThat(copies.stores())
+        .filteredOn(stores -> stores.path().contains("matcher"))
+        .flatExtracting(CopiesView.Stores::names)
+        .containsExactlyInAnyOrder("activity", "tastes");
     assertThat(copies.gaps()).as("every enforcer was stopped in order").isEmpty();
     assertThatThrownBy(() -> admin.apply(candidate)).hasMessageContainingAll("activity", "tastes");
   }

@@ -145,6 +145,10 @@ public final class CopyFinder {
     Lineage.Spread spread =
         lineage.spread(part.equals(Growth.MEMBERS) ? next.label(List.of(), List.of()) : part);
     spread.addSources(sources);
+    // A recorded way says more than a declaration does.
+    spread.reached().stream()
+        .filter(place -> allowance.kind(place).isStore())
+        .forEach(place -> paths.computeIfAbsent(place, spread::pathTo));
     sources.stream()
         .filter(allowance::wasReadable)
         .findFirst()
