@@ -49,6 +49,8 @@ final class Campaign {
 
   record AwaitsWitness() implements Effect {}
 
+  record Contested(List<Reply> votes) implements Effect {}
+
   record Decided(long term, int winner, List<Reply> votes) implements Effect {}
 
   Campaign(
@@ -126,6 +128,9 @@ final class Campaign {
   private List<Effect> decide() {
     if (!Election.isQuorum(counted)) {
       return List.of();
+    }
+    if (Election.isContested(counted)) {
+      return List.of(new Contested(counted));
     }
     Mandate mandate = Election.decide(counted, term);
     return Election.awaitsWitness(counted, mandate, term)

@@ -1,6 +1,7 @@
 package dev.pmesh.local.keeper;
 
 import dev.pmesh.local.keeper.Campaign.Call;
+import dev.pmesh.local.keeper.Campaign.Contested;
 import dev.pmesh.local.keeper.Campaign.Decided;
 import dev.pmesh.local.keeper.Campaign.Effect;
 import dev.pmesh.local.keeper.Campaign.TooFew;
@@ -100,11 +101,19 @@ final class Canvasser {
     }
   }
 
-  private static void complain(Effect obstacle) {
+  private void complain(Effect obstacle) {
     if (obstacle instanceof TooFew few) {
       log.warn(
           "No primary can be chosen by {}: start all three copies, or see docs/failover.md",
           few.willing());
+    } else if (obstacle instanceof Contested rivals) {
+      log.warn(
+          "Two folders may each have commits that the other lacks. Choose one: stop the keepers,"
+              + " and move the others' data away. They hold {}",
+          rivals.votes().stream()
+              .map(
+                  vote -> shard.copies().get(vote.standing().copy()).name() + ": " + vote.holding())
+              .toList());
     } else {
       log.warn("Copies have restarted, and wait for the roots to say that no disk went back");
     }

@@ -66,14 +66,29 @@ final class Election {
     return held(vote).position() > 0 && !held(vote).copied();
   }
 
+  /**
+   * Whether the winner may lack commits that a loser has, so that only an operator can choose. A
+   * folder that was put there may have a log of its own making, or one whose terms are lost.
+   */
+  static boolean isContested(List<Reply> votes) {
+    Holding best = held(winner(votes));
+    return votes.stream().filter(Election::isInPlace).count() < 2
+        && votes.stream()
+            .filter(vote -> held(vote).position() > 0 && held(vote).position() != best.position())
+            .anyMatch(vote -> isInPlace(vote) || held(vote).logTerm() == 0);
+  }
+
   /** Counts the votes of a quorum. */
   static Mandate decide(List<Reply> votes, long term) {
-    // A folder that was put there may have a log of its own making. One of two others has every
-    // commit.
-    List<Reply> inPlace = votes.stream().filter(Election::isInPlace).toList();
-    Reply winner = Collections.max(inPlace.size() >= 2 ? inPlace : votes, RANK);
+    Reply winner = winner(votes);
     long quiet = votes.stream().mapToLong(Reply::quietMillis).max().orElseThrow();
     return new Mandate(winner.standing().copy(), lineage(votes, held(winner), term), quiet);
+  }
+
+  /** Of two copies in place, one has every commit. */
+  private static Reply winner(List<Reply> votes) {
+    List<Reply> inPlace = votes.stream().filter(Election::isInPlace).toList();
+    return Collections.max(inPlace.size() >= 2 ? inPlace : votes, RANK);
   }
 
   private static Lineage lineage(List<Reply> votes, Holding best, long term) {

@@ -3,6 +3,7 @@ package dev.pmesh.local.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.keeper.History.Era;
 import dev.pmesh.local.keeper.Request.Beat;
@@ -13,6 +14,7 @@ import dev.pmesh.local.witness.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,6 +137,50 @@ class RulesTest {
     assertThat(winner(held(5, 100), moved, NOTHING)).isEqualTo(1);
     assertThat(winner(moved, held(5, 100), held(5, 200))).isEqualTo(2);
     assertThat(coldStart(moved, held(5, 100))).containsExactly(1L, 9L, 9L);
+  }
+
+  @Test
+  void noTripleOfDisksOverwritesACommitThatOnlyALoserHas() {
+    record Disk(Holding holding, boolean hasLastCommit) {}
+    List<Disk> disks =
+        List.of(
+            new Disk(held(5, 200), true),
+            new Disk(new Holding(5, 200, OLD, true, false, null), true),
+            // Moved, and then started by hand.
+            new Disk(new Holding(0, 300, OLD, true, false, null), true),
+            new Disk(held(5, 100), false),
+            // A backup that was tried out as a server.
+            new Disk(new Holding(0, 900, OLD, true, false, null), false),
+            new Disk(NOTHING, false));
+    int chosen = 0;
+    for (List<Disk> three : Lists.cartesianProduct(disks, disks, disks)) {
+      List<Reply> votes =
+          IntStream.range(0, 3).mapToObj(i -> returned(i, three.get(i).holding())).toList();
+      // A commit was on two copies, so at most one that lagged is still in place.
+      boolean possible = Collections.frequency(three, disks.get(3)) <= 1;
+      if (possible && !Election.isContested(votes)) {
+        chosen++;
+        assertThat(three.get(Election.decide(votes, 9).winner()).hasLastCommit())
+            .as("%s", three)
+            .isEqualTo(three.stream().anyMatch(Disk::hasLastCommit));
+      }
+    }
+    assertThat(chosen).isGreaterThan(50);
+  }
+
+  @Test
+  void onlyAnOperatorLetsAFolderThatWasPutThereOverwriteOneInPlace() {
+    Holding longer = new Holding(5, 900, OLD, true, false, null);
+    Holding shorter = new Holding(5, 50, OLD, true, false, null);
+    assertThat(isContested(held(5, 100), longer, NOTHING)).isTrue();
+    assertThat(isContested(held(5, 100), longer, held(5, 200))).isFalse();
+    assertThat(isContested(held(5, 100), shorter, NOTHING)).isFalse();
+    assertThat(isContested(NOTHING, longer, NOTHING)).isFalse();
+    assertThat(isContested(shorter, longer, longer)).as("all three were moved").isFalse();
+  }
+
+  private static boolean isContested(Holding a, Holding b, Holding c) {
+    return Election.isContested(List.of(returned(0, a), returned(1, b), returned(2, c)));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.pmesh.local.keeper;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.postgres.PostgresNode;
@@ -36,8 +38,7 @@ class StrangeCopiesTest extends Failovers {
     nodes.parallelStream().forEach(node -> node.keeper().stop());
     shell("cp -a %1$s %2$s; rm -r %1$s; mv %2$s %1$s", moved.server().dir(), dir.resolve("new"));
     shell("mv %s %s", lost.server().dir(), dir.resolve("lost"));
-    nodes.forEach(node -> node.keeper().start());
-    awaitServing(nodes);
+    startAndGiveUpOnRequest(behind);
     write(nodes);
 
     // Another database's folder, with a longer log, beside this one's terms.
@@ -76,8 +77,34 @@ class StrangeCopiesTest extends Failovers {
     nodes.parallelStream().forEach(node -> node.keeper().stop());
     shell("rm -r %2$s; mv %1$s %2$s", trial.data(), without(first).get(0).server().data());
     shell("mv %s %s", without(first).get(1).server().dir(), dir.resolve("lost"));
-    nodes.forEach(node -> node.keeper().start());
-    awaitServing(nodes);
+    startAndGiveUpOnRequest(without(first).get(0));
     write(nodes);
+  }
+
+  @Test
+  void folderThatWasMovedAndStartedByHandIsNotOverwrittenByAnOlderCopy() throws Exception {
+    Node moved = primary(nodes);
+    Node behind = without(moved).get(0);
+    behind.keeper().stop();
+    write(List.of(moved));
+    nodes.parallelStream().forEach(node -> node.keeper().stop());
+    shell("cp -a %1$s %2$s; rm -r %1$s; mv %2$s %1$s", moved.server().dir(), dir.resolve("new"));
+    shell("mv %s %s", without(moved).get(1).server().dir(), dir.resolve("lost"));
+    try (Child byHand = moved.server().start()) {
+      byHand.stop();
+    }
+    startAndGiveUpOnRequest(behind);
+    write(nodes);
+  }
+
+  /** Nothing is chosen, and so nothing overwritten, until an operator has taken one folder away. */
+  private void startAndGiveUpOnRequest(Node loser) throws Exception {
+    nodes.forEach(node -> node.keeper().start());
+    eventually(() -> nodes.stream().anyMatch(node -> node.keeper().says("Choose one").isPresent()));
+    assertThat(nodes).noneMatch(this::isPrimary);
+    loser.keeper().stop();
+    shell("mv %s %s", loser.server().data(), dir.resolve("loser"));
+    loser.keeper().start();
+    awaitServing(nodes);
   }
 }
