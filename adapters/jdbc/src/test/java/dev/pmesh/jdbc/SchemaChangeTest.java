@@ -200,6 +200,32 @@ class SchemaChangeTest extends OnDatabase {
   }
 
   @Test
+  void transactionThatHasOnlyDrawnAnIdGoesOnAfterAChange() throws SQLException {
+    site.admin("CREATE SEQUENCE t_ids");
+    site.admin("GRANT USAGE ON t_ids TO PUBLIC");
+    String draw = "select nextval('t_ids')";
+    Connection connection = site.connection("app");
+    connection.setAutoCommit(false);
+    try (Scope zone = site.enter("app")) {
+      Site.run(connection, "INSERT INTO notes (id) VALUES (1)");
+      connection.commit();
+      Site.run(connection, draw);
+      Site.run(connection, draw);
+      site.admin("ALTER TABLE notes ALTER body SET DEFAULT 'new'");
+      Site.run(connection, "INSERT INTO notes (id) VALUES (2)");
+      connection.commit();
+
+      Site.run(connection, "INSERT INTO notes (id) VALUES (3)");
+      Site.run(connection, draw);
+      site.admin("ALTER TABLE members ADD place text");
+      assertFails("40001", () -> Site.run(connection, CITY, 1));
+      connection.rollback();
+    }
+    assertThat(site.admin("SELECT id FROM notes ORDER BY id")).containsExactly("1", "2");
+    site.admin("DROP SEQUENCE t_ids");
+  }
+
+  @Test
   void firstUseOfAViewDoesNotWaitForAMigrationThatWaitsForIt() throws Exception {
     site.admin("CREATE VIEW public.t_ids AS SELECT id FROM public.notes");
     Connection app = site.connection("app");

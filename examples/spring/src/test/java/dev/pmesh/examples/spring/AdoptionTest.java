@@ -116,13 +116,20 @@ class AdoptionTest {
       assertThat(load.get(FAITH)).isEqualTo("200 quaker");
       load.close();
 
-      assertThat(load.failures()).isEmpty();
+      assertThat(load.failures()).as("%s%n%s", errors("plain"), errors("guarded")).isEmpty();
       assertThat(count("pg_namespace WHERE nspname = 'pmesh'")).isZero();
       assertThat(count("visit")).isEqualTo(load.answered() + 3);
       await()
           .atMost(PATIENCE)
           .until(() -> count("viewed_value WHERE content = 'Ann'") >= load.answered());
     }
+  }
+
+  private List<String> errors(String kind) throws IOException {
+    return Files.readAllLines(launch(kind, List.of()).log()).stream()
+        .filter(line -> line.contains(" ERROR ") || line.startsWith("Caused by"))
+        .limit(10)
+        .toList();
   }
 
   private Child start(String kind, int port) {

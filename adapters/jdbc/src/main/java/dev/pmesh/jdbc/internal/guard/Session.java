@@ -311,8 +311,8 @@ final class Session {
   /** Runs a step on a statement's plan, and again if the guard stops it and nothing is lost so. */
   <T> T planned(String sql, Step<T> step) throws SQLException {
     for (int tries = 1; ; tries++) {
+      boolean repeatable = transaction.hasNothingToLose();
       transaction.forgetIfOver();
-      boolean repeatable = transaction.isUntouched();
       if (!transaction.hasFailed() && !transaction.isAbsent()) {
         transaction.decision().noteStatement();
       }
@@ -323,7 +323,11 @@ final class Session {
         plan = plan(plans, sql);
         kind = plan.analysis().kind();
         try {
-          return step.run(plans, plan);
+          T result = step.run(plans, plan);
+          if (repeatable && plan.isQueryOfNoTable()) {
+            transaction.noteOpeningQuery(sql);
+          }
+          return result;
         } catch (SQLException e) {
           error = label(e, plans, plan);
         }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -42,6 +43,10 @@ final class Transaction {
 
   private static final int MOST_SAVEPOINTS = 32;
 
+  /** How a mapper such as Hibernate gets an id for the row that it is about to insert. */
+  private static final Pattern DRAW =
+      Pattern.compile("(?i)\\s*select\\s+nextval\\s*\\('[^']*'\\)[\\s;]*");
+
   private final Session session;
   private final Connection physical;
   private final BaseConnection driver;
@@ -58,6 +63,7 @@ final class Transaction {
   private @Nullable Duration longestRest;
   private long mostKeyBytes;
   private boolean limited;
+  private boolean onlyDrawn;
   private int savepoints;
 
   Transaction(Session session, Connection physical) throws SQLException {
@@ -113,8 +119,19 @@ final class Transaction {
     return driver.getTransactionState() == TransactionState.IDLE;
   }
 
+  /** Whether it can be begun anew unnoticed. No rollback takes back a sequence's values. */
+  boolean hasNothingToLose() {
+    return isUntouched() || (onlyDrawn && !hasFailed());
+  }
+
+  /** Call after a query of no table, if there was nothing to lose before it. */
+  void noteOpeningQuery(String sql) {
+    onlyDrawn = DRAW.matcher(sql).matches();
+  }
+
   /** Call before each statement. */
   void forgetIfOver() {
+    onlyDrawn = false;
     if (isUntouched()) {
       conflicts.forget();
       labels.clear();
