@@ -255,6 +255,20 @@ public final class Consent {
     return standing.choices.isErased(member);
   }
 
+  /** Whether they name one member alone, who is erased. */
+  public boolean isErased(Subjects subjects) {
+    long[] named = subjects.named;
+    return !subjects.crowd
+        && named != null
+        && named.length == 1
+        && standing.choices.isErasedAsWritten(named[0]);
+  }
+
+  /** Whether any member was ever erased. */
+  public boolean hasErasures() {
+    return standing.choices.hasErasures();
+  }
+
   /** Tells the members whose data may go to all of these destinations. */
   public Screen screen(List<Destination> readers) {
     return screenFor(readers.stream().flatMap(reader -> reader.purposes().stream()).toList());
