@@ -38,6 +38,7 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
     }
     boolean writes = !text.isSelect();
     boolean toDescribe = !writes && !text.isDescribed();
+    List<String> types = text.columnTypes();
     Request request =
         new Request(
             text.typedFor(values, toDescribe),
@@ -49,16 +50,15 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
               text.noteAnswer();
               if (writes) {
                 result.complete(statement.result().of(List.of(), rows.rowCount()));
-              } else if (!toDescribe) {
-                result.complete(
-                    statement
-                        .result()
-                        .of(
-                            Values.rows(rows, text.columnTypes().size(), text.columnTypes()),
-                            rows.size()));
-              } else {
-                text.describe(rows.columnDescriptors());
+              } else if (toDescribe) {
+                text.describe(rows.columnDescriptors(), true);
                 send(statement, result);
+              } else if (Text.hasTypes(rows.columnDescriptors(), types)) {
+                result.complete(
+                    statement.result().of(Values.rows(rows, types.size(), types), rows.size()));
+              } else {
+                text.forget();
+                toPool.run();
               }
             },
             failure -> {
@@ -69,6 +69,7 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
               } else if (writes && Deadline.isOutcomeUnknown(failure)) {
                 result.completeExceptionally(Failures.unknown(failure.getSQLState()));
               } else {
+                text.forget();
                 toPool.run();
               }
             });

@@ -154,6 +154,15 @@ final class Text {
    * gives null, and some values stop its decoder.
    */
   void describe(List<ColumnDescriptor> columns) {
+    describe(columns, false);
+  }
+
+  /**
+   * The same for a text that has no check of the schema.
+   *
+   * @param mayChange whether each printed column gets a null of its type, for {@link #hasTypes}
+   */
+  void describe(List<ColumnDescriptor> columns, boolean mayChange) {
     StringJoiner shown = new StringJoiner(", ", "SELECT ", " FROM (" + BARE + "\n) q");
     StringJoiner names = new StringJoiner(", ", "(", ")");
     List<String> found = columns.stream().map(ColumnDescriptor::typeName).toList();
@@ -162,6 +171,11 @@ final class Text {
           Values.isReadByDriver(found.get(i)) ? "@" : "CASE num_nulls(@) WHEN 0 THEN concat(@) END";
       shown.add(column.replace("@", "c" + i) + " AS " + Sql.quote(columns.get(i).name()));
       names.add("c" + i);
+    }
+    for (int i = 0; mayChange && i < found.size(); i++) {
+      if (!Values.isReadByDriver(found.get(i))) {
+        shown.add("CASE WHEN false THEN c" + i + " END");
+      }
     }
     columnTypes = found;
     frame = found.stream().allMatch(Values::isReadByDriver) ? BARE : shown + names.toString();
@@ -173,6 +187,23 @@ final class Text {
       columnTypes = types;
       frame = BARE;
     }
+  }
+
+  /** Whether an answer shows that its columns had these types before any was printed. */
+  static boolean hasTypes(List<ColumnDescriptor> answer, List<String> types) {
+    int witness = types.size();
+    for (int i = 0; i < types.size(); i++) {
+      int at = Values.isReadByDriver(types.get(i)) ? i : witness++;
+      if (at >= answer.size() || !answer.get(at).typeName().equals(types.get(i))) {
+        return false;
+      }
+    }
+    return witness == answer.size();
+  }
+
+  /** Has it described again, as its columns may have changed. */
+  void forget() {
+    frame = null;
   }
 
   List<String> columnTypes() {

@@ -11,6 +11,7 @@ import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAccessor;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -76,6 +77,10 @@ final class Times {
     List<Temporal> ends = ENDS.get(text);
     return ends != null
         ? ends.stream().filter(type::isInstance).findAny().orElseThrow()
-        : SERVER.parseBest(text, OffsetDateTime::from, LocalDateTime::from, LocalDate::from);
+        : SERVER.parseBest(text, Times::inUtc, LocalDateTime::from, LocalDate::from);
+  }
+
+  private static OffsetDateTime inUtc(TemporalAccessor parsed) {
+    return OffsetDateTime.from(parsed).withOffsetSameInstant(ZoneOffset.UTC);
   }
 }

@@ -4,6 +4,7 @@ import static dev.pmesh.jdbc.Clients.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.pipeline.SqlClient;
+import dev.pmesh.protocol.tls.Role;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -87,6 +88,18 @@ class SameValuesTest extends OnDatabase {
         assertThat(clients.ask("app", query).get().rows()).containsExactly(printed);
         assertThat(unguarded.query(query).toCompletableFuture().get().get(0)).hasToString(printed);
       }
+    }
+  }
+
+  @Test
+  void thePoolGivesAMomentInUtcAsAPipeDoes() throws Exception {
+    String query = "SELECT timestamptz '2020-01-01 20:00Z', 1 * 1";
+    try (SqlClient client =
+        SqlClient.newBuilder(server.plain(Site.newDatabase(server), Role.OPERATOR, "ops"))
+            .buildUnguarded()) {
+      String inTokyo = query + " WHERE set_config('TimeZone', 'Asia/Tokyo', true) <> ''";
+      assertThat(client.query(inTokyo).toCompletableFuture().get().get(0))
+          .hasToString("[2020-01-01T20:00Z, 1]");
     }
   }
 }

@@ -13,7 +13,6 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.carry.Errand;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.pipeline.Row;
 import dev.pmesh.pipeline.SqlClient;
@@ -535,10 +534,17 @@ class SqlClientTest extends OnDatabase {
       for (int run = 0; run < 3; run++) {
         client.query(READ, 1L).toCompletableFuture().get();
       }
-      Site.run(operator, "ALTER TABLE notes ALTER body TYPE text USING '02134'");
 
-      String row = client.query(READ, 1L).toCompletableFuture().get().get(0).toString();
-      ExpectedFailure.of("retyped-column-read-wrongly", () -> assertThat(row).isEqualTo("[02134]"));
+      for (String now :
+          List.of(
+              "text '02134'", "int4 '7'", "inet '10.0.0.1'", "numeric '1.50'", "text 'N1 9GU'")) {
+        String type = now.substring(0, now.indexOf(' '));
+        Site.run(operator, "ALTER TABLE notes ALTER body TYPE " + type + " USING " + now);
+        for (int run = 0; run < 6; run++) {
+          assertThat(client.query(READ, 1L).toCompletableFuture().get().get(0))
+              .hasToString(now.replaceAll(".*'(.*)'", "[$1]"));
+        }
+      }
     }
   }
 
