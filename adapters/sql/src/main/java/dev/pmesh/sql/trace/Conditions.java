@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -66,10 +67,16 @@ final class Conditions {
 
   /** The number of conditions that AND joins. */
   static int count(@Nullable SqlNode condition) {
-    if (condition instanceof SqlCall call && call.getKind() == SqlKind.AND) {
-      return call.getOperandList().stream().mapToInt(Conditions::count).sum();
+    int count = 0;
+    Deque<SqlNode> pending = new ArrayDeque<>(Stream.ofNullable(condition).toList());
+    while (!pending.isEmpty()) {
+      if (pending.pop() instanceof SqlCall call && call.getKind() == SqlKind.AND) {
+        pending.addAll(call.getOperandList());
+      } else {
+        count++;
+      }
     }
-    return condition == null ? 0 : 1;
+    return count;
   }
 
   void equate(@Nullable Origin leader, @Nullable Origin follower) {

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.query.types.IntervalFields;
+import dev.pmesh.query.types.PgType;
+import dev.pmesh.query.wire.Replies;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 
 /** {@code COPY ... FROM STDIN}, as batches of guarded inserts in the client's transaction. */
@@ -16,18 +19,27 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
   private static final int BATCH_ROWS = 1_000;
   private static final int BATCH_CHARS = 1 << 20;
 
+  /** Reads a text as COPY does. A parameter or a cast would see the type's modifier too late. */
+  private static final String AS_COLUMN =
+      "(SELECT v FROM json_to_record(json_build_object('v', ?)) AS r (v %s))";
+
   /** Loads rows that have the given columns, and counts them. */
   long load(Connection connection, Columns columns) throws SQLException {
     List<String> names =
         columns.described().stream().map(column -> Sql.quote(column.name())).toList();
+    List<String> values = new ArrayList<>();
+    List<PgType> types = new ArrayList<>(columns.types());
+    for (Replies.Column column : columns.described()) {
+      String type = copy.binary ? null : IntervalFields.type(column.oid(), column.modifier());
+      if (type != null) {
+        types.set(values.size(), PgType.TEXT);
+      }
+      values.add(type == null ? "?" : AS_COLUMN.formatted(type));
+    }
     String sql =
         "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
-            .formatted(
-                copy.table(),
-                String.join(", ", names),
-                String.join(", ", Collections.nCopies(names.size(), "?")));
-    CopiedRows rows =
-        new CopiedRows(copy, columns.types(), with.client.beginCopy(names.size(), copy.binary));
+            .formatted(copy.table(), String.join(", ", names), String.join(", ", values));
+    CopiedRows rows = new CopiedRows(copy, types, with.client.beginCopy(names.size(), copy.binary));
     try (PreparedStatement insert = connection.prepareStatement(sql)) {
       return with.ask(insert, () -> load(rows, insert));
     }
