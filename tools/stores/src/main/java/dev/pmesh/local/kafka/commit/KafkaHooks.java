@@ -2,6 +2,7 @@ package dev.pmesh.local.kafka.commit;
 
 import static com.google.common.base.Preconditions.checkState;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
@@ -10,17 +11,22 @@ import dev.pmesh.local.kafka.KafkaClasses;
 import dev.pmesh.local.kafka.RetentionClock;
 import java.io.IOException;
 import java.util.Map;
+import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import kafka.server.BlockingSend;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.AsmVisitorWrapper;
 import net.bytebuddy.asm.MemberSubstitution;
+import net.bytebuddy.description.method.MethodDescription;
 import net.bytebuddy.description.modifier.Visibility;
 import net.bytebuddy.description.type.TypeDescription;
 import net.bytebuddy.implementation.FieldAccessor;
+import net.bytebuddy.matcher.ElementMatcher;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.internals.AppInfoParser;
+import org.apache.kafka.storage.internals.log.LocalLog;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogSegments;
 import org.jspecify.annotations.Nullable;
@@ -81,17 +87,16 @@ final class KafkaHooks {
         LogSegments.class,
         kafka
             .edit(LOGS + "UnifiedLog")
-            .visit(
-                MemberSubstitution.relaxed()
-                    .method(named("milliseconds"))
-                    .replaceWith(
-                        TypeDescription.ForLoadedType.of(RetentionClock.class)
-                            .getDeclaredMethods()
-                            .filter(named("read"))
-                            .getOnly())
-                    .on(named("deleteRetentionMsBreachedSegments")))
+            .visit(byRetentionClock(named("deleteRetentionMsBreachedSegments")))
+            .visit(byRetentionClock(named("rebuildProducerState").and(isStatic())))
+            .visit(Advice.to(ExpireProducers.class).on(named("removeExpiredProducers")))
             .visit(Advice.to(EpochFiles.Flush.class).on(named("flush").and(takesArguments(2))))
             .visit(Advice.to(RaiseHighWatermark.class).on(named("maybeIncrementHighWatermark"))));
+    kafka.define(
+        TransactionMarkerChannelManager.class,
+        kafka
+            .edit("kafka.coordinator.transaction.TransactionStateManager")
+            .visit(byRetentionClock(named("$anonfun$removeExpiredTransactionalIds$1"))));
     kafka.define(
         BlockingSend.class,
         kafka
@@ -99,6 +104,31 @@ final class KafkaHooks {
             .defineField(ROUNDS, Rounds.class, Visibility.PRIVATE)
             .visit(Advice.to(Follow.class).on(isConstructor()))
             .visit(Advice.to(Fetch.class).on(named("fetch"))));
+  }
+
+  /** Has a method expire things by the {@link RetentionClock}, where it read the wall clock. */
+  private static AsmVisitorWrapper byRetentionClock(ElementMatcher<MethodDescription> method) {
+    return MemberSubstitution.relaxed()
+        .method(named("milliseconds"))
+        .replaceWith(
+            TypeDescription.ForLoadedType.of(RetentionClock.class)
+                .getDeclaredMethods()
+                .filter(named("read"))
+                .getOnly())
+        .failIfNoMatch(true)
+        .on(method);
+  }
+
+  /** A producer whose id has expired has its retry stored a second time. */
+  @SuppressWarnings("UnusedVariable") // Byte Buddy turns the assignment into one to the argument.
+  private static final class ExpireProducers {
+    @Advice.OnMethodEnter
+    static void enter(
+        @Advice.FieldValue("localLog") LocalLog log,
+        @Advice.Argument(value = 0, readOnly = false) long millis)
+        throws IOException {
+      millis = RetentionClock.read(log.time());
+    }
   }
 
   @SuppressWarnings("UnusedVariable") // Byte Buddy turns the assignment into one to the field.

@@ -69,6 +69,18 @@ record Replica(UnifiedLog log) {
         epoch);
   }
 
+  /** Appends an idempotent producer's first batch, which may be a repeat. */
+  void appendOnce(String value) throws IOException {
+    log.appendAsLeader(
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 7, (short) 0, 0, new SimpleRecord(1, value.getBytes(UTF_8))),
+        0);
+  }
+
+  void expireProducers(long wallMillis) {
+    log.removeExpiredProducers(wallMillis);
+  }
+
   /** Does as a leader does once its followers have everything. */
   long acknowledge() throws IOException {
     log.maybeIncrementHighWatermark(log.logEndOffsetMetadata());

@@ -67,6 +67,26 @@ class RetentionClockTest implements Time {
   }
 
   @Test
+  void aJumpOfTheWallClockDoesNotMakeARetryANewRecord(@TempDir Path dir) throws IOException {
+    Path logs = Files.createDirectory(dir.resolve("logs"));
+    try (GroupCommit commit = GroupCommit.start(logs)) {
+      RetentionClock.start(logs, this).learn(List::of, this);
+      Replica replica = Replica.open(logs.resolve("topic-0"), this);
+      replica.appendOnce("value");
+
+      wallMillis = Duration.ofDays(400).toMillis();
+      replica.expireProducers(wallMillis);
+      replica.appendOnce("value");
+      assertThat(replica.values()).hasSize(1);
+
+      sleep(Duration.ofDays(1).toMillis());
+      replica.expireProducers(wallMillis);
+      replica.appendOnce("value");
+      assertThat(replica.values()).as("once the producer has really been idle").hasSize(2);
+    }
+  }
+
+  @Test
   void aStoredTimeOfFormatOneIsRead(@TempDir Path logs) throws IOException {
     Files.writeString(logs.resolve("retention-clock"), "1799425200000\n");
     wallMillis = 1_900_000_000_000L;
