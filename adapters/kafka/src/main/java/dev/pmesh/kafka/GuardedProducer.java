@@ -120,7 +120,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
     while (true) {
       try {
-        topics.forEach(writer.client()::partitionsFor);
+        topics.forEach(writer::prepare);
         return;
       } catch (TimeoutException notYet) {
         if (System.nanoTime() - deadline > 0) {

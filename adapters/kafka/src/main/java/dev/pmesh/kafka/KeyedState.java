@@ -59,7 +59,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         false,
         view -> {
           Entry entry = view.get(bytes);
-          view.wasReadBy(zone);
+          view.wasReadBy(zone, bytes);
           touch(zone, bytes, entry);
           return Optional.ofNullable(entry.value()).map(this::value);
         });
@@ -126,7 +126,8 @@ public final class KeyedState<K, V> implements AutoCloseable {
     for (Bytes key : lowestFirst(view)) {
       Entry entry = view.get(key);
       Zone zone = caller.subZone();
-      view.wasReadBy(zone);
+      view.wasReadBy(caller, key);
+      view.wasReadBy(zone, key);
       try (Scope scope = zone.bind()) {
         // A removal is touched as well, since the caller learns of it by the key's absence.
         touch(zone, key, entry);

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -86,6 +87,9 @@ class AccessTest extends KafkaScenario {
             mesh.enforcer("gateway"),
             broker.bootstrap(),
             broker.credentials(Role.SERVICE, ".kafka"));
+    events += "-synced";
+    broker.brokers.createTopics(
+        List.of(new NewTopic(events, 1, (short) 1).configs(Map.of("flush.messages", "1"))));
     gateway = closing(kafka.producer(WRITE, WRITE));
     emit("faith", RELIGION);
     expect(watch("matchmaking", events), "faith [religion]");

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -231,16 +230,5 @@ class MembersRecordsTest extends KafkaScenario {
       producer.commitTransaction();
     }
     expect(watch("ads", events), "1 []", "2 []");
-  }
-
-  @Test
-  void anErasedMembersRecordsReachNoReader() {
-    nameMembersBy("key");
-    emitThirty();
-    mesh.erase(7);
-    List<String> matched = watch("matchmaking", events);
-    until(() -> matched.contains("29 [city]"));
-    ExpectedFailure.of(
-        "erasure-leaves-copies", () -> assertThat(matched).doesNotContain("7 [city]"));
   }
 }

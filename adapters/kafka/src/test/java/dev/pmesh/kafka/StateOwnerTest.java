@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.protocol.tls.Role;
 import java.util.Collection;
@@ -293,7 +292,7 @@ class StateOwnerTest extends KafkaScenario {
   }
 
   @Test
-  void aValueThatAnotherZoneReadBeforeACatchUpUndoesAWrite() {
+  void aValueThatAnotherZoneReadBeforeACatchUpCannotUndoAWrite() {
     Counter owner = new Counter();
     owner.start(member());
     until(() -> !owner.states.isEmpty());
@@ -309,10 +308,21 @@ class StateOwnerTest extends KafkaScenario {
     for (int tries = 0; tries < 3; tries++) {
       try (Scope writer = zone("worker")) {
         assertThat(catchThrowable(() -> state.put("count", "1")))
-            .matches(thrown -> thrown == null || thrown instanceof RefusedException);
+            .isInstanceOf(RefusedException.class);
+      }
+      try (Scope bystander = zone("worker")) {
+        assertThat(state.get("count")).contains("10");
       }
     }
-    String count = rebuilt("count");
-    ExpectedFailure.of("stale-state-across-zones", () -> assertThat(count).isEqualTo("10 []"));
+    assertThat(rebuilt("count")).isEqualTo("10 []");
+
+    put(owner, "a key that nobody else wrote");
+    try (Scope writer = zone("worker")) {
+      state.put("count", state.get("count").orElseThrow() + "1");
+    }
+    try (Scope later = zone("worker")) {
+      state.put("count", "0");
+    }
+    assertThat(rebuilt("count")).isEqualTo("0 []");
   }
 }

@@ -4,12 +4,13 @@ import static dev.pmesh.kafka.KafkaScenario.expect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.kafka.admin.KafkaDoctor;
 import dev.pmesh.local.kafka.StockKafka;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
@@ -20,15 +21,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -159,17 +164,50 @@ class StockBrokersTest {
         .hasMessageContaining("enable.auto.commit");
   }
 
+  @ParameterizedTest
+  @CsvSource({"flush.messages, 1000, 1", "unclean.leader.election.enable, true, false"})
+  void aTopicThatCouldLoseAnAcknowledgedRecordGetsNoneUntilItIsMended(
+      String setting, String lossy, String safe) {
+    String topic = "t-lossy-" + safe;
+    Map<String, String> settings = new HashMap<>(Map.of("flush.messages", "1"));
+    settings.put(setting, lossy);
+    brokers.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(settings)));
+    Map<String, String> login = stock.login("SASL_SSL", "PLAIN", "app");
+    var doctor = new KafkaDoctor(brokers, mesh.policy());
+    assertThat(doctor.problems()).anyMatch(it -> it.contains(topic) && it.contains(setting));
+
+    try (var producer = kafka("gateway", login).producer(WRITE, WRITE);
+        Scope request = mesh.enforcer("gateway").enter("entry")) {
+      var record = new ProducerRecord<String, String>(topic, "weather");
+      assertThatThrownBy(() -> producer.send(record))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining(setting + "=" + safe);
+      assertThat(producer.trySend(request.zone(), record, null)).isNotNull();
+      assertThat(brokers.ends(List.of(topic)).values()).containsExactly(0L);
+
+      var change = new AlterConfigOp(new ConfigEntry(setting, safe), AlterConfigOp.OpType.SET);
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      Calls.await(brokers.admin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
+      Awaitility.await()
+          .pollInSameThread()
+          .atMost(Duration.ofSeconds(90))
+          .ignoreException(RefusedException.class)
+          .until(() -> Calls.await(producer.send(record)).offset() == 0);
+    }
+  }
+
   @Test
-  void aTopicThatDoesNotWaitForItsDisksAcknowledgesRecords() {
+  void aServiceThatOnlyObservesWritesToSuchATopicAsItDidBefore() {
     String topic = "t-unsynced";
     brokers.createTopics(
         List.of(new NewTopic(topic, 1, (short) 1).configs(Map.of("flush.messages", "1000"))));
-    Map<String, String> login = stock.login("SASL_SSL", "PLAIN", "app");
-
-    ExpectedFailure.of(
-        "own-brokers-lose-records",
-        () ->
-            assertThatThrownBy(() -> send(login, topic, "weather"))
-                .hasMessageContaining("flush.messages"));
+    String policy = KafkaScenario.POLICY.replace("gateway: {", "gateway: {observe: true, ");
+    try (TestMesh observing = TestMesh.start(policy);
+        var producer =
+            new GuardedKafka(observing.enforcer("gateway"), stock.login("SASL_SSL", "PLAIN", "app"))
+                .producer(WRITE, WRITE);
+        Scope request = observing.enforcer("gateway").enter("entry")) {
+      assertThat(Calls.await(producer.send(new ProducerRecord<>(topic, "a"))).offset()).isZero();
+    }
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.SilentBrokers;
 import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.kafka.internal.client.Durability;
 import dev.pmesh.kafka.internal.client.Retention;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
@@ -119,10 +120,13 @@ public final class Brokers implements AutoCloseable {
   }
 
   private void create(Map<String, Integer> partitions, String cleanup) {
+    Map<String, String> settings =
+        new HashMap<>(names.certified() ? Map.of() : Durability.SETTINGS);
+    settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, cleanup);
     createTopics(
         partitions.entrySet().stream()
             .map(t -> new NewTopic(t.getKey(), Optional.of(t.getValue()), Optional.empty()))
-            .map(topic -> topic.configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, cleanup)))
+            .map(topic -> topic.configs(settings))
             .toList());
   }
 

@@ -4,6 +4,7 @@ import static dev.pmesh.kafka.admin.Calls.await;
 
 import com.google.common.base.Ascii;
 import dev.pmesh.kafka.KafkaSettings;
+import dev.pmesh.kafka.internal.client.Durability;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
@@ -80,7 +81,7 @@ public final class KafkaDoctor {
     }
     all.add(
         "'labels never weaken' holds, since a label is a part of its record. But unmodified Kafka"
-            + " does not wait for its disks, so a power cut of all brokers can lose whole records");
+            + " waits for its disks only with flush.messages=1, so services write to no other topic");
     all.add(
         "transactions, keyed state and retry topics need the brokers that pmesh starts, and are"
             + " refused here");
@@ -179,7 +180,9 @@ public final class KafkaDoctor {
   }
 
   private void checkTopic(String topic, Config config, List<String> problems) {
-    if (value(config, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG).equals("true")) {
+    if (!brokers.names.certified()) {
+      Durability.flawOf(topic, config).ifPresent(problems::add);
+    } else if (value(config, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG).equals("true")) {
       problems.add("topic " + topic + " may get a leader that lacks acknowledged records");
     }
     boolean compacts =

@@ -20,12 +20,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -65,7 +63,7 @@ final class Fetch {
   private final Gate gate;
   private final LabelReader labels;
   private final BiConsumer<ConsumerRecord<byte[], byte[]>, Label> permitted;
-  private final Set<Label> given = new HashSet<>();
+  private final List<Screened> given = new ArrayList<>();
   private Label joined = Label.PUBLIC;
 
   /** Of the records that were looked at, unpacked. */
@@ -142,17 +140,28 @@ final class Fetch {
 
   /**
    * The answer's label names only a few members, so its check can miss a withdrawal since the
-   * screening. This one refuses then. Null if there can be none.
+   * screening, and it misses any erasure. This one refuses then. Null if there can be neither.
    */
   @Nullable Runnable lastCheck() {
-    if (given.size() < 2 || !gate.lastPolicy().consent().isUsed()) {
+    if (given.isEmpty() || !gate.lastPolicy().consent().isUsed()) {
       return null;
     }
     return () -> {
-      if (!given.stream().allMatch(gate.self().under(gate.policy())::letsThrough)) {
+      Policy policy = gate.policy();
+      if (!given.stream().allMatch(each -> stillPasses(each, policy))) {
         throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();
       }
     };
+  }
+
+  private boolean stillPasses(Screened given, Policy policy) {
+    var record = given.record;
+    return gate.self().under(policy).letsThrough(given.label)
+        && !proxy
+            .guard
+            .topic(record.topic())
+            .under(policy)
+            .isErased(given.label, record.key(), record.value(), record.headers());
   }
 
   private List<Part> screen(Topic topic, PartitionData partition, long from) {
@@ -299,7 +308,7 @@ final class Fetch {
       if (outcome == null) {
         permitted.accept(each.record, each.label);
         kept.add(each.record);
-        given.add(each.label);
+        given.add(each);
       }
     }
     Batches.thin(part.batch, kept, part.lastOffset, out);

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -160,10 +161,10 @@ final class Produce {
     Policy policy = gate.policy();
     Label label = zone.label();
     byte[] key = Utils.toNullableArray(record.key());
-    Label checked = topic.under(policy).onWrite(label, key, headers);
-    Denial.requireNone(topic.tryWrite(gate, policy, zone, checked));
-    proxy.transactions.wrote(request.transactionalId(), writer.peer, topic, label);
     byte[] value = Utils.toNullableArray(record.value());
+    var written = new ProducerRecord<>(topic.name, null, key, value, headers);
+    Denial.requireNone(topic.tryWrite(gate, policy, zone, label, written));
+    proxy.transactions.wrote(request.transactionalId(), writer.peer, topic, label);
     LabelHeader.add(headers, key, value, topic, label, policy);
     to.append(record.timestamp(), key, value, headers.toArray());
   }

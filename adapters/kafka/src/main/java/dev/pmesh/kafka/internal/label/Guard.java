@@ -2,6 +2,7 @@ package dev.pmesh.kafka.internal.label;
 
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.kafka.internal.client.Durability;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -11,11 +12,13 @@ public final class Guard {
 
   private final Gate gate;
   private final Clients clients;
+  private final Durability durability;
   private final Map<String, Topic> topics = new ConcurrentHashMap<>();
 
   public Guard(Gate gate, Clients clients) {
     this.gate = gate;
     this.clients = clients;
+    this.durability = new Durability(gate, clients);
   }
 
   public Gate gate() {
@@ -24,6 +27,10 @@ public final class Guard {
 
   public Clients clients() {
     return clients;
+  }
+
+  public Durability durability() {
+    return durability;
   }
 
   public LabelReader labelReader() {

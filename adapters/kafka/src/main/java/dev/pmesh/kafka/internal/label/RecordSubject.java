@@ -38,11 +38,34 @@ public record RecordSubject(Consent consent, String by) {
           key != null && key.length == Integer.BYTES
               ? of(Ints.fromByteArray(key), key)
               : Subjects.UNKNOWN;
-      default -> {
-        List<Header> found = ImmutableList.copyOf(headers.headers(Consent.header(by)));
-        yield ofText(found.size() == 1 ? found.get(0).value() : null);
-      }
+      default -> ofText(header(headers));
     };
+  }
+
+  /** An erasure goes by the id as it is written, also one that is not sure. */
+  boolean isErased(byte @Nullable [] key, Headers headers) {
+    return switch (by) {
+      case Consent.NONE -> false;
+      case "key" -> isErased(key);
+      case "key:long" ->
+          key != null
+              && key.length == Long.BYTES
+              && consent.isErased(Long.toString(Longs.fromByteArray(key)));
+      case "key:int" ->
+          key != null
+              && key.length == Integer.BYTES
+              && consent.isErased(Integer.toString(Ints.fromByteArray(key)));
+      default -> isErased(header(headers));
+    };
+  }
+
+  private boolean isErased(byte @Nullable [] id) {
+    return id != null && consent.isErased(new String(id, UTF_8));
+  }
+
+  private byte @Nullable [] header(Headers headers) {
+    List<Header> found = ImmutableList.copyOf(headers.headers(Consent.header(by)));
+    return found.size() == 1 ? found.get(0).value() : null;
   }
 
   /** A number in text can have a binary one's length, and is then of both members. */

@@ -19,12 +19,15 @@ import dev.pmesh.policy.Subjects;
 import dev.pmesh.policy.Verdict;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
 /** A topic, with what the policy says of it looked up once a version. */
 public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
   public static final String COMPACTED_RULE = Destination.COMPACTED_RULE;
+
+  private static final String ERASED_RULE = "an erased member can have no records";
 
   public final String name;
 
@@ -87,6 +90,24 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
       return subject == null ? deciders : deciders.about(Subjects.NOBODY);
     }
 
+    /** Whether any record here may be an erased member's. */
+    public boolean hasErasures() {
+      return subject != null && consent.hasErasures();
+    }
+
+    /**
+     * Whether a record is an erased member's. A tombstone is not, as it tells readers to drop her.
+     */
+    public boolean isErased(
+        Label label, byte @Nullable [] key, byte @Nullable [] value, Headers headers) {
+      if (subject == null || !consent.hasErasures()) {
+        return false;
+      }
+      return subject.isLeftToTheLabel(headers)
+          ? consent.isErased(label.subjects())
+          : value != null && subject.isErased(key, headers);
+    }
+
     boolean survivesCompaction(Label label) {
       return destination.survivesCompaction(label);
     }
@@ -115,7 +136,25 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
         : gate.reject(zone, label, target, COMPACTED_RULE);
   }
 
-  /** Screens the label under which a record is read, against the topic and this service. */
+  /** Blocks a write that would give an erased member a record. */
+  @CheckReturnValue
+  public @Nullable Denial tryAdmit(
+      Gate gate, Policy policy, Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
+    return under(policy).isErased(label, record.key(), record.value(), record.headers())
+        ? gate.reject(zone, label, target, ERASED_RULE)
+        : null;
+  }
+
+  /** Checks a record that a zone writes under a label, as its own member's. */
+  @CheckReturnValue
+  public @Nullable Denial tryWrite(
+      Gate gate, Policy policy, Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
+    Label checked = under(policy).onWrite(label, record.key(), record.headers());
+    Denial erased = tryAdmit(gate, policy, zone, checked, record);
+    return erased != null ? erased : tryWrite(gate, policy, zone, checked);
+  }
+
+  /** Screens a record under the label that it is read with, against the topic and this service. */
   @CheckReturnValue
   public @Nullable Denial tryScreen(
       Gate gate, Policy policy, Label label, ConsumerRecord<byte[], byte[]> record) {
@@ -125,6 +164,11 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
     }
     if (denial == null && gate.self().under(policy).check(label) != Verdict.ALLOW) {
       denial = gate.tryScreen(label, gate.self(), qualified, LabelReader.reference(record));
+    }
+    if (denial == null
+        && under(policy).isErased(label, record.key(), record.value(), record.headers())) {
+      denial =
+          gate.reject(qualified, gate.self().name(), ERASED_RULE, LabelReader.reference(record));
     }
     return denial;
   }

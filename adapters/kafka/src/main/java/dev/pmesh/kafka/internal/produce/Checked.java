@@ -8,6 +8,7 @@ import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.metrics.Monitorable;
@@ -58,21 +59,30 @@ final class Checked {
    * Seals inside the client, since a tracing agent adds its headers as the client's send begins.
    */
   static class Sealer extends StandIn implements Serializer<Checked> {
-    private Sealer(List<?> plugins) {
+    private final Consumer<String> requireDurable;
+
+    private Sealer(List<?> plugins, Consumer<String> requireDurable) {
       super(plugins);
+      this.requireDurable = requireDurable;
     }
 
-    static Sealer of(List<?> plugins) {
-      return ClientVersion.IS_RECENT ? Monitored.over(plugins) : new Sealer(plugins);
+    /**
+     * @param requireDurable runs here, where the client has found the topic, and turns a timeout
+     *     into a failed future
+     */
+    static Sealer of(List<?> plugins, Consumer<String> requireDurable) {
+      return ClientVersion.IS_RECENT
+          ? Monitored.over(plugins, requireDurable)
+          : new Sealer(plugins, requireDurable);
     }
 
     private static final class Monitored extends Sealer implements Monitorable {
-      Monitored(List<?> plugins) {
-        super(plugins);
+      Monitored(List<?> plugins, Consumer<String> requireDurable) {
+        super(plugins, requireDurable);
       }
 
-      static Sealer over(List<?> plugins) {
-        return new Monitored(plugins);
+      static Sealer over(List<?> plugins, Consumer<String> requireDurable) {
+        return new Monitored(plugins, requireDurable);
       }
     }
 
@@ -87,6 +97,7 @@ final class Checked {
       if (record == null) {
         return null;
       }
+      requireDurable.accept(topic);
       byte[] value = record.bytes.value();
       LabelHeader.add(
           headers, record.bytes.key(), value, record.topic, record.label, record.policy);

@@ -41,6 +41,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   private final Gate gate;
   private final Map<String, Object> settings;
   private final Supplier<Producer<byte[], Checked>> clients;
+  private final Duration maxBlock;
   private volatile Producer<byte[], Checked> wire;
   private volatile @Nullable Uncommitted uncommitted;
 
@@ -56,7 +57,8 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
     this.gate = kafka.gate();
     this.settings = new HashMap<>(settings);
     var keys = StandIn.ForBytes.of(forKeys);
-    var values = Checked.Sealer.of(forValues);
+    var values = Checked.Sealer.of(forValues, this::requireDurable);
+    this.maxBlock = millis(ProducerConfig.MAX_BLOCK_MS_CONFIG);
     this.clients =
         () -> kafka.clients().producer(Partitioning.insertedIn(this.settings), keys, values);
     this.wire = clients.get();
@@ -111,7 +113,12 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
       ProducerRecord<?, ?> given,
       ProducerRecord<byte[], byte[]> bytes,
       @Nullable Callback callback) {
-    Denial denial = checkAndSend(zone, given, bytes, new Output(zone, callback));
+    Denial denial;
+    try {
+      denial = checkAndSend(zone, given, bytes, new Output(zone, callback));
+    } catch (RefusedException notDurable) {
+      denial = gate.refuse(notDurable.reason());
+    }
     if (denial != null) {
       Refusals.heed(zone, denial);
     }
@@ -133,8 +140,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
         call == null || transaction == null
             ? zone.label()
             : call.floors().raise(topic.name, zone.label());
-    Label checked = topic.under(policy).onWrite(label, bytes.key(), bytes.headers());
-    Denial denial = topic.tryWrite(gate, policy, zone, checked);
+    Denial denial = topic.tryWrite(gate, policy, zone, label, bytes);
     if (denial != null) {
       return denial;
     }
@@ -188,9 +194,26 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   }
 
   public Duration transactionTimeout() {
+    return millis(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+  }
+
+  private Duration millis(String setting) {
     Object millis =
-        kafka.clients().producerSettings(settings).get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+        kafka
+            .clients()
+            .producerSettings(settings)
+            .getOrDefault(setting, ProducerConfig.configDef().defaultValues().get(setting));
     return Duration.ofMillis(Long.parseLong(String.valueOf(millis).trim()));
+  }
+
+  /** Fetches what a first send to a topic would wait for. */
+  public void prepare(String topic) {
+    wire.partitionsFor(topic);
+    requireDurable(topic);
+  }
+
+  private void requireDurable(String topic) {
+    kafka.durability().require(topic, maxBlock);
   }
 
   /** The first half of a commit: gives the records the label that the current zone has by now. */

@@ -57,6 +57,7 @@ final class Changelog implements AutoCloseable {
   private final TopicPartition log;
   private final Topic topic;
   private final BiConsumer<Bytes, Entry> state;
+  private final java.util.function.Consumer<Bytes> onForeign;
   private final ChangelogWriter writer;
 
   /** The offsets of the last transaction's records, unless it is known to have committed. */
@@ -76,8 +77,17 @@ final class Changelog implements AutoCloseable {
   /** That count when the state was opened, or a handler's group last let it write. */
   private long foreignAccepted;
 
-  /** Gives the state each committed record that has a key, with its label. */
-  Changelog(Guard kafka, TopicPartition log, BiConsumer<Bytes, Entry> state) {
+  /**
+   * Gives the state each committed record that has a key, with its label.
+   *
+   * @param onForeign then hears the key of each that another writer wrote
+   */
+  Changelog(
+      Guard kafka,
+      TopicPartition log,
+      BiConsumer<Bytes, Entry> state,
+      java.util.function.Consumer<Bytes> onForeign) {
+    this.onForeign = onForeign;
     this.kafka = kafka;
     this.log = log;
     this.topic = kafka.topic(log.topic());
@@ -128,12 +138,12 @@ final class Changelog implements AutoCloseable {
   }
 
   private void take(ConsumerRecord<byte[], byte[]> record, Label label) {
-    foreign += unsure.contains(record.offset()) ? 0 : 1;
-    state.accept(Bytes.wrap(record.key()), new Entry(label, record.value()));
-  }
-
-  long foreign() {
-    return foreign;
+    Bytes key = Bytes.wrap(record.key());
+    state.accept(key, new Entry(label, record.value()));
+    if (!unsure.contains(record.offset())) {
+      foreign++;
+      onForeign.accept(key);
+    }
   }
 
   /** Writes all or none in a transaction of its own. If this throws, they may yet stand. */

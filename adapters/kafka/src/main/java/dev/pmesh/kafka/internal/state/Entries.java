@@ -12,16 +12,17 @@ import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.kafka.internal.state.Changelog.Change;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.utils.Bytes;
@@ -36,9 +37,6 @@ public final class Entries implements AutoCloseable {
   /** Ends the wait of two handlers that each have a draft where the other wants one. */
   private static final long PATIENCE_SECONDS = 10;
 
-  /** In place of a count, for a zone that has been told that what it read is out of date. */
-  private static final long TOLD = -1;
-
   /** The value is kept as bytes, so that no caller shares an object with another zone. */
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
   public record Entry(Label label, byte @Nullable [] value) {
@@ -50,9 +48,8 @@ public final class Entries implements AutoCloseable {
   private final Clients clients;
   private final Changelog changelog;
   private final Map<Bytes, Entry> stored = new HashMap<>();
-
-  /** For each zone that has read, how many records of other writers the state had by then. */
-  private final Map<Zone, Long> readAt = new WeakHashMap<>();
+  private final Reads reads = new Reads();
+  private final Erasures erasures;
 
   /** Fair, so that a timer has its turn between two calls of a busy handler. */
   private final ReentrantLock lock = new ReentrantLock(true);
@@ -64,13 +61,15 @@ public final class Entries implements AutoCloseable {
     this.gate = kafka.gate();
     this.topic = kafka.topic(log.topic());
     this.clients = kafka.clients();
-    this.changelog = new Changelog(kafka, log, this::store);
+    this.erasures = new Erasures(gate, topic);
+    this.changelog = new Changelog(kafka, log, this::store, reads::outdate);
   }
 
   /** Joined, not replaced: not every writer of a changelog has seen the key's earlier records. */
   private void store(Bytes key, Entry entry) {
     Label label = stored.getOrDefault(key, Entry.NONE).label.join(entry.label);
     stored.put(key, new Entry(label, entry.value));
+    reads.written(key);
   }
 
   /**
@@ -130,7 +129,8 @@ public final class Entries implements AutoCloseable {
 
     public Entry get(Bytes key) {
       Change write = own().get(key);
-      return write != null ? write.entry() : stored.getOrDefault(key, Entry.NONE);
+      Entry entry = write != null ? write.entry() : stored.getOrDefault(key, Entry.NONE);
+      return erasures.covers(key, entry) ? new Entry(entry.label, null) : entry;
     }
 
     public Set<Bytes> keys() {
@@ -140,18 +140,21 @@ public final class Entries implements AutoCloseable {
     }
 
     public void wasReadBy(Zone zone) {
-      readAt.merge(zone, changelog.foreign(), (first, now) -> first == TOLD ? now : first);
+      reads.note(zone);
     }
 
-    /** The state may have caught up with another writer between a zone's read and its write. */
-    private void requireFreshReads(Zone zone) {
-      if (readAt.getOrDefault(zone, changelog.foreign()) != changelog.foreign()) {
-        readAt.put(zone, TOLD);
+    public void wasReadBy(Zone zone, Bytes key) {
+      reads.note(zone, key);
+    }
+
+    /** The state may have caught up with another writer between a read and a write. */
+    private void requireFreshReads(Zone zone, Bytes key) {
+      if (!reads.admit(zone, key)) {
         throw new RefusedException(
             RefusedException.Reason.UNTRACEABLE,
             "the state of "
                 + topic.name
-                + " has had another writer since this zone read it. Read it again");
+                + " has had another writer since it was read. Read it again, in the zone that writes");
       }
     }
 
@@ -160,7 +163,14 @@ public final class Entries implements AutoCloseable {
       Change write = new Change(zone, key, new Entry(zone.label(), value));
       // A write that cannot be made fails now, where a handler can catch that.
       requireTaken(zone, write.entry().label);
-      requireFreshReads(zone);
+      Denial.requireNone(
+          topic.tryAdmit(
+              gate,
+              gate.policy(),
+              zone,
+              zone.label(),
+              new ProducerRecord<>(topic.name, key.get(), value)));
+      requireFreshReads(zone, key);
       if (attempt != null && attempt.isRunning()) {
         requireSameBrokers(attempt);
       }
@@ -168,10 +178,14 @@ public final class Entries implements AutoCloseable {
         Draft first = new Draft(attempt);
         draft = attempt.enlist(first) ? first : null;
       }
+      List<Change> changes = new ArrayList<>(erasures.tombstones(zone, stored));
+      changes.add(write);
       if (draft == null) {
-        changelog.commit(List.of(write));
+        changelog.commit(changes);
       } else {
-        draft.writes.put(key, write);
+        for (Change change : changes) {
+          draft.writes.put(change.key(), change);
+        }
       }
     }
 

@@ -1,0 +1,172 @@
+package dev.pmesh.kafka.internal.client;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps records from topics that could lose them once they are acknowledged. Only the brokers that
+ * pmesh starts wait for their disks whatever a topic's settings are.
+ */
+public final class Durability {
+  /** What a topic needs on any other brokers. */
+  public static final Map<String, String> SETTINGS =
+      Map.of(
+          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1",
+          TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Durability.class);
+  private static final Duration TRUSTED_FOR = Duration.ofMinutes(1);
+  private static final Duration REFUSED_FOR = Duration.ofSeconds(2);
+  private static final Duration UNKNOWN_FOR = Duration.ofMillis(500);
+
+  private final Gate gate;
+  private final Clients clients;
+  private final LoadingCache<String, Watched> topics =
+      CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(Watched::new));
+
+  public Durability(Gate gate, Clients clients) {
+    this.gate = gate;
+    this.clients = clients;
+  }
+
+  /** What a topic with these settings lacks, with the cure. */
+  public static Optional<String> flawOf(String topic, Config config) {
+    String lacked =
+        SETTINGS.entrySet().stream()
+            .filter(needed -> !needed.getValue().equals(valueOf(config.get(needed.getKey()))))
+            .map(Object::toString)
+            .sorted()
+            .collect(Collectors.joining(","));
+    return lacked.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("topic %1$s could lose acknowledged records. Run: kafka-configs.sh --alter --topic %1$s"
+                    + " --add-config %2$s")
+                .formatted(topic, lacked));
+  }
+
+  private static @Nullable String valueOf(@Nullable ConfigEntry entry) {
+    return entry == null ? null : entry.value();
+  }
+
+  /**
+   * Goes by the brokers' last answer, and so waits only for their first. A service that only
+   * observes is neither refused nor held up.
+   *
+   * @throws RefusedException if the topic could lose a record
+   * @throws KafkaException if the brokers have not said yet
+   */
+  public void require(String topic, Duration patience) {
+    if (clients.proof() == Clients.Proof.MARK) {
+      return;
+    }
+    Watched watched = topics.getUnchecked(topic);
+    watched.refresh();
+    if (!gate.observes()) {
+      Optional<String> flaw = watched.await(patience);
+      if (flaw.isPresent()) {
+        throw gate.refusal(RefusedException.Reason.UNTRACEABLE, flaw.get());
+      }
+    }
+  }
+
+  /** One topic, whose settings are asked for again while it is written to. */
+  private final class Watched {
+    private final String topic;
+    private final CountDownLatch heard = new CountDownLatch(1);
+    private volatile Optional<String> flaw = Optional.empty();
+    private volatile long nextLookNanos = System.nanoTime();
+    private volatile boolean asking;
+
+    Watched(String topic) {
+      this.topic = topic;
+    }
+
+    void refresh() {
+      if (isDue()) {
+        synchronized (this) {
+          if (isDue()) {
+            ask();
+          }
+        }
+      }
+    }
+
+    /** Asks again meanwhile, since the broker that answers may not know a new topic yet. */
+    Optional<String> await(Duration patience) {
+      long start = System.nanoTime();
+      try {
+        while (heard.getCount() > 0) {
+          long left = patience.minusNanos(System.nanoTime() - start).toMillis();
+          if (left <= 0) {
+            throw new TimeoutException("the brokers have not told the settings of " + topic);
+          }
+          if (!heard.await(Math.min(left, UNKNOWN_FOR.toMillis()), TimeUnit.MILLISECONDS)) {
+            refresh();
+          }
+        }
+      } catch (InterruptedException e) {
+        throw new InterruptException(e);
+      }
+      return flaw;
+    }
+
+    private boolean isDue() {
+      return !asking && System.nanoTime() - nextLookNanos >= 0;
+    }
+
+    private void ask() {
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      Admin admin = clients.admin();
+      asking = true;
+      var unused =
+          Objects.requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource))
+              .whenComplete(
+                  (config, failure) -> {
+                    take(config, failure);
+                    admin.close(Duration.ZERO);
+                  });
+    }
+
+    private void take(@Nullable Config config, @Nullable Throwable failure) {
+      Duration pause = UNKNOWN_FOR;
+      if (config != null || failure instanceof AuthorizationException) {
+        Optional<String> now =
+            config != null
+                ? flawOf(topic, config)
+                : Optional.of("cannot read the settings of " + topic + ". Run: pmesh kafka acls");
+        if (!now.equals(flaw)) {
+          now.ifPresent(words -> LOG.error("{}", words));
+        }
+        flaw = now;
+        heard.countDown();
+        pause = now.isPresent() && !gate.observes() ? REFUSED_FOR : TRUSTED_FOR;
+      }
+      nextLookNanos = System.nanoTime() + pause.toNanos();
+      asking = false;
+    }
+  }
+}

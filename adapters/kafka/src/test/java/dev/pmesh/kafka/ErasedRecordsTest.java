@@ -1,0 +1,149 @@
+package dev.pmesh.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * What topics and keyed state do once a member is erased, also for readers that need no consent.
+ */
+class ErasedRecordsTest extends KafkaScenario {
+  private final List<String> seen = new CopyOnWriteArrayList<>();
+
+  private void nameMembersBy(String subject) {
+    mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {'t-*': '" + subject + "'}");
+  }
+
+  private void emitFor(String key, String value) {
+    emit(new ProducerRecord<>(events, key, value), "city");
+  }
+
+  private KeyedState<String, String> open(String log) {
+    return closing(
+        kafka("worker").state(new TopicPartition(log, 0), Serdes.String(), Serdes.String()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key, matchmaking", "key, worker", "key:int, worker", "member, worker"})
+  void herRecordsReachNoReaderAndSheGetsNoMore(String subject, String reader) {
+    nameMembersBy(subject);
+    List<ProducerRecord<String, String>> records = new ArrayList<>();
+    for (char id : new char[] {7, 8}) {
+      String text = Integer.toString(id);
+      var record =
+          new ProducerRecord<>(events, subject.equals("key:int") ? "\0\0\0" + id : text, text);
+      record.headers().add("member", new byte[] {(byte) ('0' + id)});
+      records.add(record);
+      emit(record, "city");
+    }
+    mesh.erase(7);
+
+    expect(watch(reader, events), "8 [city]");
+    assertThat(auditedRules()).containsOnlyOnce("an erased member can have no records");
+    assertThatThrownBy(() -> emit(records.get(0))).isInstanceOf(BlockedException.class);
+    emit(records.get(1));
+    assertThat(broker.readRaw(events)).hasSize(3);
+  }
+
+  @Test
+  void aTombstoneStillTellsReadersToDropHerAndAPaddedIdIsAnotherMembers() {
+    nameMembersBy("key");
+    emitFor("7", "hers");
+    emitFor("007", "another's");
+    mesh.erase(7);
+    emitFor("7", null);
+    expect(watch("worker", events), "another's [city]", "null [city]");
+  }
+
+  @Test
+  void aRecordThatWasFetchedBeforeIsNotHandedOverAfter() {
+    nameMembersBy("key");
+    List.of("6", "7", "8").forEach(id -> emitFor(id, id));
+    closing(
+        consumer("worker", events)
+            .startBatches(
+                1,
+                Duration.ZERO,
+                batch -> {
+                  mesh.erase(7);
+                  seen.addAll(values(batch));
+                }));
+    expect(seen, "6", "8");
+  }
+
+  @Test
+  void thePiecesOfHerDeadLetterReachNoReader() {
+    nameMembersBy("key");
+    String dead = broker.topicOfAtMost(100_000);
+    List.of("7", "8").forEach(id -> emitFor(id, FailedOutputTest.noise(200_000)));
+    closing(
+        consumer("worker", events)
+            .deadLetters(dead)
+            .start(
+                record -> {
+                  throw new IllegalStateException("cannot parse");
+                }));
+    awaitCommitted(2);
+    mesh.erase(7);
+
+    closing(consumer("matchmaking", dead).start(record -> seen.add(record.key())));
+    until(() -> seen.contains(events + "-0@1"));
+    assertThat(seen).hasSizeGreaterThan(2).allMatch(key -> key.startsWith(events + "-0@1"));
+  }
+
+  @Test
+  void herKeyLeavesKeyedStateAndItsNextWriteRemovesItFromTheChangelog() {
+    nameMembersBy("key");
+    String log = broker.changelog(1);
+    var state = open(log);
+    try (Scope scope = zone("worker", RELIGION)) {
+      state.put("7", "hers");
+      state.put("8", "his");
+    }
+    mesh.erase(7);
+
+    try (Scope scope = zone("worker")) {
+      assertThat(state.get("7")).isEmpty();
+      state.forEach((key, value) -> seen.add(value));
+      assertThat(seen).containsExactly("his");
+      assertThatThrownBy(() -> state.put("7", "again")).isInstanceOf(BlockedException.class);
+    }
+    try (Scope scope = zone("worker")) {
+      state.put("9", "theirs");
+      assertThat(labelled("writer")).isEqualTo("writer []");
+    }
+    mesh.grant(7, "ads");
+    var rebuilt = open(log);
+    try (Scope scope = zone("worker")) {
+      assertThat(labelled(rebuilt.get("7").orElse("none"))).isEqualTo("none [religion]");
+      assertThat(state.get("7")).isEmpty();
+      assertThat(rebuilt.get("8")).contains("his");
+    }
+  }
+
+  @Test
+  void aGrantBringsBackTheRecordsThatATopicStillHas() {
+    nameMembersBy("key");
+    emitFor("7", "old");
+    mesh.erase(7);
+    mesh.grant(7, "ads");
+    emitFor("7", "new");
+    List<String> matched = watch("matchmaking", events);
+    until(() -> matched.contains("new [city]"));
+    ExpectedFailure.of(
+        "erasure-leaves-copies", () -> assertThat(matched).doesNotContain("old [city]"));
+  }
+}
