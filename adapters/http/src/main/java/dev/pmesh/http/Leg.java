@@ -1,5 +1,7 @@
 package dev.pmesh.http;
 
+import static com.google.common.net.HttpHeaders.USER_AGENT;
+
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** One request to one destination, and its response. Nothing here blocks a thread of the client. */
 final class Leg<T> {
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
+  private static final String JDK_USER_AGENT =
+      "Java-http-client/" + System.getProperty("java.version");
 
   private final HttpClient client;
   private final Outlet outlet;
@@ -132,9 +136,11 @@ final class Leg<T> {
     if (proxy != null) {
       return failure(proxy);
     }
+    String userAgent = request.headers().firstValue(USER_AGENT).orElse(JDK_USER_AGENT);
     HttpRequest wire =
         copy(body == null ? null : RequestBodies.checked(body, zone, this::checkPiece))
             .header(MeshHeaders.CLIENT, "1")
+            .setHeader(USER_AGENT, userAgent + " " + MeshHeaders.PRODUCT)
             .version(HttpClient.Version.HTTP_1_1)
             .build();
     HandOver started = peer.restingHandOver(zone, zone.label(), aborted -> cancel());
@@ -211,7 +217,9 @@ final class Leg<T> {
     }
     String frames = peer.plain() ? null : first(sent, MeshHeaders.FRAMES);
     Supplier<@Nullable Label> label =
-        () -> headers.open(Direction.RESPONSE, sent.allValues(MeshHeaders.LABEL), frames);
+        wasRejected(sent)
+            ? () -> Label.PUBLIC
+            : () -> headers.open(Direction.RESPONSE, sent.allValues(MeshHeaders.LABEL), frames);
     Denial proxy = peer.refuseIfProxy(first(sent, MeshHeaders.SERVER) != null);
     Denial denial = proxy != null ? proxy : peer.receive(zone, request.method(), label);
     if (denial != null) {
@@ -240,6 +248,13 @@ final class Leg<T> {
     return length >= 0 && length <= Frame.MAX_PAYLOAD
         ? ResponseBody.whenWhole(body, zone)
         : body.get();
+  }
+
+  /** See {@link Rejections}. Such an answer follows from the request alone. */
+  private static boolean wasRejected(HttpHeaders sent) {
+    return first(sent, MeshHeaders.REJECTED) != null
+        && first(sent, MeshHeaders.LABEL) == null
+        && "0".equals(first(sent, "Content-Length"));
   }
 
   private CompletableFuture<HttpResponse<T>> finish(HttpResponse<T> response) {

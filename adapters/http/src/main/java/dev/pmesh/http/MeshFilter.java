@@ -1,7 +1,9 @@
 package dev.pmesh.http;
 
+import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.net.HttpHeaders;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
@@ -187,9 +189,13 @@ public final class MeshFilter extends HttpFilter {
     return admission;
   }
 
-  private static boolean isFromAnEnforcer(HttpServletRequest request) {
+  private boolean isFromAnEnforcer(HttpServletRequest request) {
     return request.getHeader(MeshHeaders.CLIENT) != null
-        || request.getHeader(MeshHeaders.LABEL) != null;
+        || request.getHeader(MeshHeaders.LABEL) != null
+        // A plain peer with a certificate has the label of what it was sent, and may pass this on.
+        || (Strings.nullToEmpty(request.getHeader(HttpHeaders.USER_AGENT))
+                .contains(MeshHeaders.PRODUCT)
+            && certificates(request) == null);
   }
 
   /** An enforcer would block a bare 401 for its missing label, though nothing is forbidden. */
@@ -318,7 +324,7 @@ public final class MeshFilter extends HttpFilter {
   }
 
   /** Without TLS of its own, a connection is a proxy's and may carry anyone's requests. */
-  private static X509Certificate @Nullable [] certificates(HttpServletRequest request) {
+  static X509Certificate @Nullable [] certificates(HttpServletRequest request) {
     return request.getServletConnection().isSecure()
             && request.getAttribute(CERTIFICATES) instanceof X509Certificate[] chain
         ? chain

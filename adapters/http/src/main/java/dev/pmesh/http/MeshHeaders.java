@@ -30,9 +30,15 @@ record MeshHeaders(String client, String server, String method, String path) {
   /** On a response to a peer with no enforcer, in case that is a proxy which dropped the above. */
   static final String SERVER = "Pmesh-Server";
 
+  /** Ends the User-Agent of such a request, which proxies that drop unknown headers pass on. */
+  static final String PRODUCT = "pmesh/1";
+
+  /** In place of a label, on the empty answer to a request that no application has seen. */
+  static final String REJECTED = "Pmesh-Rejected";
+
   static final String BLOCKED = "Pmesh-Blocked";
   static final String REFUSED = "Pmesh-Refused";
-  static final List<String> ALL = List.of(LABEL, FRAMES, SERVER, BLOCKED, REFUSED);
+  static final List<String> ALL = List.of(LABEL, FRAMES, SERVER, REJECTED, BLOCKED, REFUSED);
 
   enum Direction {
     REQUEST,

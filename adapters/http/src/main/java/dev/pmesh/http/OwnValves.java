@@ -55,6 +55,9 @@ public final class OwnValves implements Weaving {
 
     @Override
     public void invoke(Request request, Response response) throws IOException, ServletException {
+      if (Rejections.answer(request, response)) {
+        return;
+      }
       MeshFilter filter = request.getContext() == null ? null : Filters.of(request.getContext());
       if (filter == null || !meetsOwnValve(request)) {
         getNext().invoke(request, response);

@@ -160,7 +160,56 @@ class UnknownCallersTest extends WebFixture {
   }
 
   @Test
-  void aProxyThatDropsUnknownHeadersBothWays() throws Exception {
+  void aProxyThatPassesOnlyWellKnownHeadersHidesNoGuardedCaller() throws Exception {
+    URI edge = web.start(null, MeshFilter.atEdge(profiles, "legacy")::register, faith);
+    URI proxy =
+        web.outside(
+            (in, out) -> {
+              var known =
+                  HttpRequest.newBuilder(edge).header("User-Agent", in.getHeader("User-Agent"));
+              HttpResponse<String> reply =
+                  HttpClient.newHttpClient()
+                      .sendAsync(known.build(), HttpResponse.BodyHandlers.ofString())
+                      .join();
+              out.getWriter().print(reply.statusCode() + " " + reply.body());
+            });
+    assertThat(Web.get(HttpClient.newHttpClient(), proxy).body()).isEqualTo("200 pastafarian");
+    HttpClient guarded = MeshHttpClient.newBuilder(ads).outside("banner", proxy).build();
+    try (Scope scope = ads.enter("entry")) {
+      assertThat(Web.get(guarded, proxy).body()).isEqualTo("503 ");
+      var named = HttpRequest.newBuilder(proxy).header("User-Agent", "ads/2").build();
+      assertThat(guarded.send(named, HttpResponse.BodyHandlers.ofString()).body())
+          .isEqualTo("503 ");
+    }
+  }
+
+  @Test
+  void aPlainPeerWithACertificateMayPassAGuardedClientsUserAgentOn() throws Exception {
+    URI uri = web.guarded(profiles, (in, out) -> out.getWriter().print("hello"));
+    var request = HttpRequest.newBuilder(uri).header("User-Agent", "ads/2 pmesh/1").build();
+    HttpClient legacy = Web.raw(mesh.credentials(Role.PLAIN, "legacy"));
+    assertThat(legacy.send(request, HttpResponse.BodyHandlers.ofString()).body())
+        .isEqualTo("hello");
+  }
+
+  @Test
+  void aRequestThatTomcatRejectsIsNoBlock() throws Exception {
+    URI uri = web.guarded(profiles, faith);
+    HttpClient client = MeshHttpClient.newBuilder(matchmaking).service("profiles", uri).build();
+    try (Scope scope = matchmaking.enter("entry")) {
+      var crowded = HttpRequest.newBuilder(uri).header("Cookie", "c".repeat(9000)).build();
+      assertThat(client.send(crowded, HttpResponse.BodyHandlers.ofString()).statusCode())
+          .isEqualTo(400);
+      HttpResponse<String> reply = Web.get(client, uri.resolve("/a%00"));
+      assertThat(reply.statusCode()).isEqualTo(400);
+      assertThat(reply.body()).isEmpty();
+      assertThat(Web.get(client, uri).body()).isEqualTo("pastafarian");
+    }
+    assertThat(mesh.audit()).isEmpty();
+  }
+
+  @Test
+  void aProxyThatPassesNoHeaderEitherWay() throws Exception {
     URI edge = web.start(null, MeshFilter.atEdge(profiles, "legacy")::register, faith);
     URI proxy =
         web.outside((in, out) -> out.getWriter().print(Resources.toString(edge.toURL(), UTF_8)));

@@ -9,7 +9,6 @@ import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.sidecar.program.Owner;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rule, with Python's own HTTP server and client as the program. */
@@ -57,6 +57,8 @@ class PythonHttpTest extends Scenario {
                   self.send_header('Location', f"http://{self.headers['Host']}/new?a=%20")
                   self.send_header('Content-Length', 0)
                   return self.end_headers()
+              if self.path == '/slow':
+                  threading.Event().wait(3)
               if self.path.startswith('/poll'):
                   if self.path == '/poll-begun':
                       self.wfile.write(b'HTTP/1.1 200 OK\\r\\nTransfer-Encoding: chunked\\r\\n\\r\\n1\\r\\na\\r\\n')
@@ -443,11 +445,25 @@ class PythonHttpTest extends Scenario {
         .containsExactly("/caf%E9 n");
   }
 
+  @ParameterizedTest
+  @CsvSource({"model, /a%00", "model, /../a"})
+  void aPathThatTomcatRejectsIsABadRequestAndNoBlock(String service, String path) throws Exception {
+    String script = "proxy.request('GET', 'http://%s%s')\nprint(proxy.getresponse().status)";
+    assertThat(askTheModel(script.formatted(service, path))).containsExactly("400");
+    assertThat(blockedDestinations()).isEmpty();
+  }
+
   @Test
-  void aPathThatTomcatRejectsShowsAsABlock() throws Exception {
-    List<String> answer = askTheModel("print(get('http://model/a%00', Note='n'))");
-    assertThat(answer).hasSize(1);
-    ExpectedFailure.of(
-        "rejected-request-shows-as-block", () -> assertThat(answer).doesNotContain("403"));
+  void aCallerThatHasClosedOnlyItsSendingSideStillGetsItsAnswer() throws Exception {
+    Instance model = start("model");
+    Rig.Running caller =
+        ask(
+            model,
+            """
+        proxy.request('GET', 'http://model/slow')
+        proxy.sock.shutdown(1)
+        print(proxy.getresponse().status)
+        """);
+    assertThat(caller.lines()).containsExactly("204");
   }
 }

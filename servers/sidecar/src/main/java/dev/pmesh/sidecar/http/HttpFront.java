@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshFilter;
+import dev.pmesh.http.Rejections;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.sidecar.program.Program;
@@ -53,6 +54,7 @@ public final class HttpFront implements Closeable {
     listen(address, enforcer.credentials());
     Forwarder forwarder = new Forwarder(program, owner, port);
     Context root = tomcat.addContext("", null);
+    tomcat.getEngine().getPipeline().addValve(new Rejections());
     root.getPipeline().addValve(new AllPaths());
     root.addServletContainerInitializer(
         (classes, context) -> {

@@ -240,7 +240,7 @@ public final class HttpProxy implements Door.Service {
 
   private static Departure watchProgram(Socket from, AtomicReference<InputStream> reading) {
     Thread waiting = Thread.currentThread();
-    return Departure.watch(
+    return Departure.watchLocal(
         (InetSocketAddress) from.getLocalSocketAddress(),
         (InetSocketAddress) from.getRemoteSocketAddress(),
         time -> {

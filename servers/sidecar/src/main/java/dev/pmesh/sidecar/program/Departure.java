@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /** Notices that a caller has closed its connection, while its thread waits on another one. */
@@ -33,29 +34,39 @@ public final class Departure implements AutoCloseable {
     void goneFor(Duration time) throws IOException;
   }
 
-  private final InetSocketAddress own;
-  private final InetSocketAddress caller;
+  private final BooleanSupplier hasLeft;
   private final Reaction reaction;
   private boolean slow;
   private boolean closed;
   private int roundsGone;
 
-  private Departure(InetSocketAddress own, InetSocketAddress caller, Reaction reaction) {
-    this.own = own;
-    this.caller = caller;
+  private Departure(BooleanSupplier hasLeft, Reaction reaction) {
+    this.hasLeft = hasLeft;
     this.reaction = reaction;
   }
 
+  /** From afar, a caller that has closed only its sending side looks the same. */
   public static Departure watch(
       InetSocketAddress own, InetSocketAddress caller, Reaction reaction) {
-    Departure watch = new Departure(own, caller, reaction);
+    return watch(() -> SocketFacts.hasEnded(own, caller), reaction);
+  }
+
+  /** For a caller on loopback, which is there while any process has its socket. */
+  public static Departure watchLocal(
+      InetSocketAddress own, InetSocketAddress caller, Reaction reaction) {
+    return watch(
+        () -> SocketFacts.hasEnded(own, caller) && SocketFacts.of(caller, own).isEmpty(), reaction);
+  }
+
+  private static Departure watch(BooleanSupplier hasLeft, Reaction reaction) {
+    Departure watch = new Departure(hasLeft, reaction);
     WATCHED.add(watch);
     return watch;
   }
 
   private synchronized void look() {
     try {
-      if (slow && !closed && SocketFacts.hasEnded(own, caller)) {
+      if (slow && !closed && hasLeft.getAsBoolean()) {
         reaction.goneFor(ROUND.multipliedBy(roundsGone++));
       }
     } catch (IOException | RuntimeException e) {
