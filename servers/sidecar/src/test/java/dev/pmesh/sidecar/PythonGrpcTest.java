@@ -160,4 +160,29 @@ class PythonGrpcTest extends Scenario {
         .hasSize(10)
         .containsOnly("pong");
   }
+
+  @Test
+  void largeMetadataIsForTheTwoEndsToJudge() throws Exception {
+    Sidecar sidecar = rig.sidecar(mesh, "model");
+    String script =
+        """
+        roomy = [('grpc.max_metadata_size', 100000)]
+        def one(request, context):
+            context.set_trailing_metadata([('note', dict(context.invocation_metadata())['note'])])
+            return request
+        server = grpc.server(concurrent.futures.ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler('test', {
+            'One': grpc.unary_unary_rpc_method_handler(one)})], options=roomy)
+        port = server.add_insecure_port('127.0.0.1:0')
+        server.start()
+        print(port)
+        with grpc.insecure_channel('model', roomy + [('grpc.http_proxy', input())]) as channel:
+            reply, call = channel.unary_unary('/test/One').with_call(b'a', metadata=[('note', 'n' * 12000)])
+            print(len(dict(call.trailing_metadata())['note']))
+        """;
+    Rig.Running program = rig.python(Map.of(), "concurrent.futures, grpc", script);
+    int front = sidecar.serveGrpc(Rig.ANY_PORT, program.port());
+    sidecar.proxy(0, Map.of(), Map.of("model", List.of("127.0.0.1:" + front)));
+    program.tell(sidecar.environment().get("HTTP_PROXY"));
+    assertThat(program.line()).isEqualTo("12000");
+  }
 }

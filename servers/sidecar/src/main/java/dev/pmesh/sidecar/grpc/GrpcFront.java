@@ -42,6 +42,7 @@ public final class GrpcFront implements Closeable {
     this.toProgram =
         loop.carry(ProgramGrpc.channel(Door.loopback(port)))
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
+            .maxInboundMetadataSize(Relay.MAX_METADATA_BYTES)
             .disableRetry()
             .addTransportFilter(
                 new ClientTransportFilter() {
@@ -66,6 +67,7 @@ public final class GrpcFront implements Closeable {
         MeshGrpc.server(enforcer, address)
             .transport(loop::serve)
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
+            .maxInboundMetadataSize(Relay.MAX_METADATA_BYTES)
             .fallbackHandlerRegistry(
                 Relay.allMethods(method -> ServerMethodDefinition.create(method, this::pass)))
             .build();

@@ -58,6 +58,7 @@ public final class GrpcProxy implements Door.Service, Closeable {
                         MeshGrpc.channelBuilder(
                             enforcer, name, requireNonNull(addresses.get(name))))
                     .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
+                    .maxInboundMetadataSize(Relay.MAX_METADATA_BYTES)
                     .build());
     this.server =
         loop.serve(ProgramGrpc.server(Door.loopback(0)))
@@ -65,6 +66,7 @@ public final class GrpcProxy implements Door.Service, Closeable {
             .permitKeepAliveTime(0, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .maxInboundMessageSize(Relay.MAX_MESSAGE_BYTES)
+            .maxInboundMetadataSize(Relay.MAX_METADATA_BYTES)
             .fallbackHandlerRegistry(
                 Relay.allMethods(
                     method ->

@@ -28,6 +28,8 @@ final class Relay extends ServerCall.Listener<byte[]> {
   /** The two ends have limits of their own. */
   static final int MAX_MESSAGE_BYTES = 64 << 20;
 
+  static final int MAX_METADATA_BYTES = 1 << 20;
+
   static final Metadata.Key<String> TOKEN =
       Metadata.Key.of(Program.TOKEN, Metadata.ASCII_STRING_MARSHALLER);
 
