@@ -2,6 +2,7 @@ package dev.pmesh.sidecar;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
@@ -11,6 +12,7 @@ import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.local.Ports;
 import java.io.DataInputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -20,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionDescription;
@@ -29,9 +33,15 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -347,11 +357,82 @@ class TruthfulBrokerTest extends BrokerScenario {
     assertThat(read(out, 1)).containsExactly("open []");
   }
 
-  @Test
-  void oneBlockedRecordFailsItsWholeBatch() throws Exception {
+  private void withdrawFromAds(String... members) {
     mesh.apply(
         POLICY + "  model: [city]\nconsent: {ads: opt_out}\nsubjects: {\"topic:t-ads-*\": key}\n");
-    mesh.withdraw("2", "ads");
+    List.of(members).forEach(member -> mesh.withdraw(member, "ads"));
+  }
+
+  @Test
+  void eachBlockedRecordOfABatchIsNamedAndAudited() throws Exception {
+    withdrawFromAds("2", "4");
+    String topic = broker.topic("ads");
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.behind(rig.sidecar(mesh, "model")), "linger.ms", 60_000);
+    var producer =
+        rig.keep(new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()));
+    var sends =
+        Stream.of("1", "2", "3", "4")
+            .map(member -> producer.send(new ProducerRecord<>(topic, member, "Oslo")))
+            .toList();
+    producer.flush();
+
+    assertThat(sends)
+        .map(send -> catchThrowable(send::get).getMessage().contains("blocked by policy"))
+        .containsExactly(false, true, false, true);
+    assertThat(blockedDestinations()).hasSize(2);
+  }
+
+  @Test
+  void fullBatchesThatAreSentAgainAreKnownAsRepeats() throws Exception {
+    String topic = broker.topic("out");
+    HostAndPort address = HostAndPort.fromString(broker.behind(rig.sidecar(mesh, "model")));
+    SimpleRecord[] records = new SimpleRecord[9000];
+    Random random = new Random(1);
+    for (int i = 0; i < records.length; i++) {
+      byte[] value = new byte[100];
+      random.nextBytes(value);
+      records[i] = new SimpleRecord(System.currentTimeMillis(), value);
+    }
+
+    List<Long> offsets = new ArrayList<>();
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      for (int sent = 0; sent < 10; sent++) {
+        var batch =
+            MemoryRecords.withIdempotentRecords(
+                Compression.NONE, 1L << 40, (short) 0, sent % 5 * records.length, records);
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(60_000);
+        request
+            .topicData()
+            .add(
+                new ProduceRequestData.TopicProduceData()
+                    .setName(topic)
+                    .setPartitionData(
+                        List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
+        var answer = (ProduceResponseData) ask(socket, ApiKeys.PRODUCE, 9, request);
+        offsets.add(answer.responses().iterator().next().partitionResponses().get(0).baseOffset());
+      }
+    }
+    assertThat(offsets.subList(0, 5)).containsExactly(0L, 9000L, 18_000L, 27_000L, 36_000L);
+    assertThat(offsets.subList(5, 10)).isEqualTo(offsets.subList(0, 5));
+  }
+
+  private static ApiMessage ask(Socket socket, ApiKeys key, int version, ApiMessage request)
+      throws IOException {
+    var header = new RequestHeader(key, (short) version, "test", 1);
+    byte[] bytes =
+        Utils.toArray(
+            RequestUtils.serialize(
+                header.data(), header.headerVersion(), request, header.apiVersion()));
+    socket.getOutputStream().write(Bytes.concat(Ints.toByteArray(bytes.length), bytes));
+    var in = new DataInputStream(socket.getInputStream());
+    return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
+        .data();
+  }
+
+  @Test
+  void oneBlockedRecordFailsItsWholeBatch() throws Exception {
+    withdrawFromAds("2");
     List<String> told =
         python(
                 "model",

@@ -1,6 +1,11 @@
 package dev.pmesh.sidecar.kafka;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.compress.Compression;
@@ -8,6 +13,7 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
@@ -38,6 +44,25 @@ final class Batches {
         false,
         batch.partitionLeaderEpoch(),
         Integer.MAX_VALUE);
+  }
+
+  /** A batch in pieces of equal counts, each packed if it is over a size. */
+  static List<MemoryRecords> split(RecordBatch batch, int parts, int bytes) {
+    List<Record> records = ImmutableList.copyOf(batch);
+    List<MemoryRecords> pieces = new ArrayList<>();
+    for (List<Record> some :
+        Lists.partition(records, IntMath.divide(records.size(), parts, RoundingMode.UP))) {
+      MemoryRecordsBuilder piece =
+          like(
+              batch,
+              bytes,
+              Compression.of(batch.compressionType()).build(),
+              some.get(0).sequence());
+      some.forEach(
+          each -> piece.append(each.timestamp(), each.key(), each.value(), each.headers()));
+      pieces.add(packedIfOver(bytes, piece.build()));
+    }
+    return pieces;
   }
 
   /** Brokers count packed bytes, and a batch's labels mostly repeat each other. */

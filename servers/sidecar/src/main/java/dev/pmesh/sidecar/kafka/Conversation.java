@@ -21,12 +21,14 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -58,6 +60,8 @@ final class Conversation {
           ApiKeys.LIST_OFFSETS,
           ApiKeys.INIT_PRODUCER_ID,
           ApiKeys.END_TXN,
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.SYNC_GROUP,
           ApiKeys.OFFSET_COMMIT,
           ApiKeys.TXN_OFFSET_COMMIT,
           ApiKeys.OFFSET_FETCH);
@@ -66,8 +70,6 @@ final class Conversation {
   private static final Set<ApiKeys> UNCHANGED =
       EnumSet.of(
           ApiKeys.OFFSET_FOR_LEADER_EPOCH,
-          ApiKeys.JOIN_GROUP,
-          ApiKeys.SYNC_GROUP,
           ApiKeys.HEARTBEAT,
           ApiKeys.LEAVE_GROUP,
           ApiKeys.CONSUMER_GROUP_HEARTBEAT,
@@ -146,6 +148,13 @@ final class Conversation {
       Zone zone = newZone();
       new OffsetNotes(proxy).open(offsets, zone);
       line.handOver(program, zone, bytes(header, offsets));
+    } else if (request instanceof JoinGroupRequestData || request instanceof SyncGroupRequestData) {
+      GroupMessages messages = new GroupMessages(proxy);
+      messages.seal(request);
+      ApiMessage response = broker.ask(header, request);
+      Zone zone = newZone();
+      messages.open(response, zone);
+      line.handOver(program, zone, bytes(header, response));
     } else if (request instanceof ListOffsetsRequestData times) {
       Zone zone = newZone();
       ByteBuffer answer =

@@ -4,10 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
-import com.google.common.math.IntMath;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
@@ -17,8 +16,8 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sidecar.program.Program;
 import java.io.IOException;
-import java.math.RoundingMode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +34,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -49,8 +49,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One Produce request: checks and labels its records, and answers for those that are blocked. */
 final class Produce {
-  /** What brokers take as one batch by default, and so what clients fill a batch up to. */
+  /** What stock brokers take as one batch, and so what clients fill a batch up to. */
   private static final int BATCH_BYTES = 1_000_000;
+
+  /** What the brokers that pmesh starts take, less some room. */
+  private static final int LABELLED_BYTES = 2_000_000;
 
   /** A guess that is the same for a batch's retry, which brokers must get in the same pieces. */
   private static final long LABEL_BYTES = 64;
@@ -73,8 +76,17 @@ final class Produce {
     @Nullable PartitionProduceResponse answer;
     long stored;
 
+    /** How many pieces the batch goes in, if it is too large for its topic whole. */
+    int parts = 1;
+
     void answered(PartitionProduceResponse piece) {
       MemoryRecords sent = pieces.remove();
+      if (piece.errorCode() == Errors.MESSAGE_TOO_LARGE.code() && parts > 1) {
+        pieces.addAll(Batches.split(sent.firstBatch(), parts, BATCH_BYTES));
+        parts = 1;
+        return;
+      }
+      parts = 1;
       if (answer == null || piece.errorCode() != Errors.NONE.code()) {
         answer = piece;
       } else if (piece.baseOffset() != answer.baseOffset() + stored) {
@@ -86,14 +98,19 @@ final class Produce {
       }
     }
 
-    void fail(int partition, Errors error, RuntimeException cause) {
+    void fail(
+        int partition,
+        Errors error,
+        @Nullable String message,
+        List<BatchIndexAndErrorMessage> culprits) {
       pieces.clear();
       answer =
           new PartitionProduceResponse()
               .setIndex(partition)
               .setBaseOffset(ProduceResponse.INVALID_OFFSET)
               .setErrorCode(error.code())
-              .setErrorMessage(cause.getMessage());
+              .setErrorMessage(message)
+              .setRecordErrors(culprits);
     }
   }
 
@@ -107,35 +124,58 @@ final class Produce {
         lanes.put(new TopicPartition(topic.name(), partition.index()), lane);
         try {
           for (RecordBatch batch : ((MemoryRecords) partition.records()).batches()) {
-            label(proxy.guard.topic(topic.name()), batch, lane);
+            label(proxy.guard.topic(topic.name()), partition.index(), batch, lane);
           }
         } catch (BlockedException blocked) {
-          lane.fail(partition.index(), Errors.POLICY_VIOLATION, blocked);
+          lane.fail(partition.index(), Errors.POLICY_VIOLATION, blocked.getMessage(), List.of());
         } catch (InvalidRecordException | CorruptRecordException invalid) {
-          lane.fail(partition.index(), Errors.forException(invalid), invalid);
+          lane.fail(
+              partition.index(), Errors.forException(invalid), invalid.getMessage(), List.of());
         }
       }
     }
   }
 
-  /** Labels make a full batch too large for the brokers, so that one is split. */
-  private void label(Topic topic, RecordBatch batch, Lane lane) {
+  /** A batch stays whole if it can, since brokers know only five as repeats. */
+  private void label(Topic topic, int partition, RecordBatch batch, Lane lane) {
     batch.ensureValid();
     List<Record> records = ImmutableList.copyOf(batch);
-    int pieces = 1 + (int) ((batch.sizeInBytes() + LABEL_BYTES * records.size()) / BATCH_BYTES);
-    for (List<Record> piece :
-        Lists.partition(records, IntMath.divide(records.size(), pieces, RoundingMode.UP))) {
-      MemoryRecordsBuilder labelled =
-          Batches.like(
-              batch,
-              batch.sizeInBytes() / pieces,
-              Compression.of(batch.compressionType()).build(),
-              piece.get(0).sequence());
-      for (Record record : piece) {
-        append(topic, record, labelled);
+    MemoryRecordsBuilder labelled =
+        Batches.like(
+            batch,
+            batch.sizeInBytes(),
+            Compression.of(batch.compressionType()).build(),
+            batch.baseSequence());
+    Map<Integer, Denial> denied = new LinkedHashMap<>();
+    for (int i = 0; i < records.size(); i++) {
+      Denial denial = append(topic, records.get(i), labelled);
+      if (denial != null) {
+        denied.put(i, denial);
       }
-      lane.pieces.add(Batches.packedIfOver(BATCH_BYTES, labelled.build()));
     }
+    if (denied.isEmpty()) {
+      lane.pieces.add(Batches.packedIfOver(LABELLED_BYTES, labelled.build()));
+      lane.parts = 1 + (int) ((batch.sizeInBytes() + LABEL_BYTES * records.size()) / BATCH_BYTES);
+      return;
+    }
+    List<BatchIndexAndErrorMessage> culprits = new ArrayList<>();
+    denied.forEach(
+        (index, denial) -> {
+          FlowException outcome = denial.await();
+          if (!(outcome instanceof BlockedException)) {
+            throw outcome;
+          }
+          culprits.add(
+              new BatchIndexAndErrorMessage()
+                  .setBatchIndex(index)
+                  .setBatchIndexErrorMessage(outcome.getMessage()));
+        });
+    // Clients that are given several culprits call them invalid, so those are named only if needed.
+    lane.fail(
+        partition,
+        Errors.POLICY_VIOLATION,
+        culprits.get(0).batchIndexErrorMessage(),
+        culprits.size() < records.size() ? culprits : List.of());
   }
 
   private Writer writer(String token, Topic topic) {
@@ -145,7 +185,7 @@ final class Produce {
     return new Writer(peer, zone);
   }
 
-  private void append(Topic topic, Record record, MemoryRecordsBuilder to) {
+  private @Nullable Denial append(Topic topic, Record record, MemoryRecordsBuilder to) {
     RecordHeaders headers = new RecordHeaders(record.headers());
     if (headers.lastHeader(LabelHeader.NAME) != null) {
       throw new InvalidRecordException(
@@ -163,10 +203,14 @@ final class Produce {
     byte[] key = Utils.toNullableArray(record.key());
     byte[] value = Utils.toNullableArray(record.value());
     var written = new ProducerRecord<>(topic.name, null, key, value, headers);
-    Denial.requireNone(topic.tryWrite(gate, policy, zone, label, written));
+    Denial denial = topic.tryWrite(gate, policy, zone, label, written);
+    if (denial != null) {
+      return denial;
+    }
     proxy.transactions.wrote(request.transactionalId(), writer.peer, topic, label);
     LabelHeader.add(headers, key, value, topic, label, policy);
     to.append(record.timestamp(), key, value, headers.toArray());
+    return null;
   }
 
   /** The answer names no broker's address, so a client asks for that when a leader has moved. */

@@ -72,6 +72,8 @@ final class BrokerConfig {
     config.put("min.insync.replicas", inSync);
     config.put("transaction.state.log.min.isr", inSync);
     config.put("unclean.leader.election.enable", "false");
+    // Room for the labels of a full batch. In pieces, its retry may not be known as a repeat.
+    config.put("message.max.bytes", Integer.toString(2 << 20));
   }
 
   /** {@link PeerWatch} notices most failures first. These timeouts catch the rest. */
