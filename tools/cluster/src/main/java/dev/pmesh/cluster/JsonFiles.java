@@ -3,12 +3,14 @@ package dev.pmesh.cluster;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -43,6 +45,13 @@ final class JsonFiles {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether a value has all that the object in a file has. */
+  static boolean isPartOf(Path file, Object value) {
+    JsonNode whole = MAPPER.valueToTree(value);
+    return read(file, ObjectNode.class).properties().stream()
+        .allMatch(key -> key.getValue().isNull() || key.getValue().equals(whole.get(key.getKey())));
   }
 
   static void write(Path file, Object value) {

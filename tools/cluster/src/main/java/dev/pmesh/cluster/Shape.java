@@ -85,6 +85,11 @@ public record Shape(
     return JsonFiles.read(file, Shape.class);
   }
 
+  /** Whether it has each value that a file gives. The others' defaults change with releases. */
+  public boolean agreesWith(Path file) {
+    return JsonFiles.isPartOf(file, this);
+  }
+
   @JsonCreator
   static Shape withDefaults(
       @JsonProperty("hosts") @Nullable List<String> hosts,

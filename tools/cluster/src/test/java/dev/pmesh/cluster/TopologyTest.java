@@ -54,6 +54,16 @@ class TopologyTest {
   }
 
   @Test
+  void keysThatAFileLeavesOutMayHaveHadOtherDefaults() throws IOException {
+    Shape stored = Shape.local(3, 1, 2, 1, false).withLeases(5000, 0);
+    Path file = dir.resolve("file.json");
+
+    assertThat(stored.agreesWith(Files.writeString(file, "{\"queues\": 2}"))).isTrue();
+    assertThat(stored.agreesWith(Files.writeString(file, "{\"queues\": 3}"))).isFalse();
+    assertThat(stored.agreesWith(Files.writeString(file, "{\"lease_ms\": 4000}"))).isFalse();
+  }
+
+  @Test
   void aStoredTopologyOfFormatOneOpens() throws IOException {
     Files.writeString(
         dir.resolve("cluster.json"),

@@ -116,7 +116,7 @@ public final class UpCommand implements Subcommand {
       return folder.hasTopology() ? folder.topology() : Topology.of(Shape.local(3, 1, 1, 1, false));
     }
     Shape shape = Shape.read(topologyFile);
-    return folder.hasTopology() && folder.topology().shape().equals(shape)
+    return folder.hasTopology() && folder.topology().shape().agreesWith(topologyFile)
         ? folder.topology()
         : Topology.of(shape);
   }
