@@ -254,7 +254,15 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
           "remove the parameter: a record is done when the method returns");
     }
     Class<?> result = method.getReturnType();
+    // Spring goes by the value, and only logs an asynchronous one's failure.
+    if (result == Object.class) {
+      throw unsupported(
+          method.getName()
+              + ", which is a suspend function or returns Object, and so may go on after it returns",
+          "wait in the method, as with runBlocking, and declare its result's own type");
+    }
     if (Future.class.isAssignableFrom(result)
+        || result.getName().startsWith("org.reactivestreams.")
         || CompletionStage.class.isAssignableFrom(result)
         || result.getName().startsWith("reactor.")) {
       throw unsupported(

@@ -52,6 +52,14 @@ class RefusalsTest {
     void on(String value) {}
   }
 
+  /** Kotlin compiles a suspending function to one that returns Object too. */
+  static class PerhapsLater {
+    @KafkaListener(topics = "views")
+    Object on(String value) {
+      return new CompletableFuture<Void>();
+    }
+  }
+
   static class Later {
     @KafkaListener(topics = "views")
     CompletableFuture<Void> on(String value) {
@@ -89,6 +97,7 @@ class RefusalsTest {
   void listenersThatAGuardedConsumerCannotServe() {
     assertRefused(application.withBean(Acknowledging.class), "remove the parameter");
     assertRefused(application.withBean(ByPattern.class), "list its topics");
+    assertRefused(application.withBean(PerhapsLater.class), "suspend function");
     assertRefused(application.withBean(Later.class), "wait for it in the method");
     assertRefused(
         application.withBean(Plain.class).withBean(DefaultErrorHandler.class),
