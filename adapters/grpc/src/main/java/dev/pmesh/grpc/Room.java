@@ -26,6 +26,9 @@ final class Room {
   /** With no sign of overload for so long, a kind is crowded no more. */
   private static final long CALM = MILLISECONDS.toNanos(1000);
 
+  /** The part of a deadline for which a surge may pass for a burst. */
+  private static final double BURST = 1 / 16.0;
+
   private static final double LONG_MEMORY = MILLISECONDS.toNanos(10_000);
 
   private enum Mood {
@@ -64,6 +67,7 @@ final class Room {
     private int open;
     private double places;
     private long lastQuick;
+    private long lastRoomy;
     private long lastTrouble;
     private boolean crowded;
 
@@ -93,6 +97,7 @@ final class Room {
   synchronized Kind newKind() {
     Kind kind = new Kind();
     kind.lastQuick = lastTick;
+    kind.lastRoomy = lastTick;
     kinds.add(kind);
     return kind;
   }
@@ -108,7 +113,10 @@ final class Room {
       return null;
     }
     // A surge need not wait for slow answers, if more is open than a deadline has time for.
-    if (!kind.crowded && isSurging() && isFull(any -> true, 1 / mood.aim, 8 * LEAST_PLACES)) {
+    // A burst on a quiet server looks the same until its calls have had some of their time.
+    if (kind.crowded || !isSurging() || !isFull(any -> true, 1 / mood.aim, 8 * LEAST_PLACES)) {
+      kind.lastRoomy = now;
+    } else if (now - kind.lastRoomy > allowed * BURST) {
       kind.crowded = true;
       kind.lastTrouble = now;
     }

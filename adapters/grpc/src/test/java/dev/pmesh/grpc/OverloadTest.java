@@ -2,7 +2,6 @@ package dev.pmesh.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -139,14 +138,12 @@ class OverloadTest {
   }
 
   @Test
-  void aBurstOfCallsThatWaitWellWithinTheirDeadline() {
+  void aBurstOfCallsThatWaitWellWithinTheirDeadlineGetsIn() {
     now = 60 * SECOND;
     long admitted =
         IntStream.range(0, 700)
             .filter(call -> room.tryEnter(kinds[0], 30 * SECOND, now + call * MILLI / 10) != null)
             .count();
-    assertThat(admitted).isGreaterThanOrEqualTo(256);
-    ExpectedFailure.of(
-        "admission-refuses-harmless-burst", () -> assertThat(admitted).isEqualTo(700));
+    assertThat(admitted).isEqualTo(700);
   }
 }
