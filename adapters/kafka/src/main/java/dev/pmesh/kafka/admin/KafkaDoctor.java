@@ -32,10 +32,13 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 
 /** Looks for ways to a cluster's labelled records that pass no enforcer. It changes nothing. */
 public final class KafkaDoctor {
+  private static final String ALLOW_EVERYONE = "allow.everyone.if.no.acl.found";
+
   private final Brokers brokers;
   private final Policy policy;
 
@@ -148,9 +151,31 @@ public final class KafkaDoctor {
     present.stream()
         .filter(rules::isBypass)
         .forEach(acl -> problems.add(Acls.describe(acl) + " without an enforcer"));
+    if (present.stream().noneMatch(acl -> acl.pattern().resourceType() == ResourceType.CLUSTER)
+        && mayAllowEveryone()) {
+      problems.add(
+          "the brokers set "
+              + ALLOW_EVERYONE
+              + " and the cluster has no ACL, so any login may give itself rights, if that is true."
+              + " Remove the setting, or allow the brokers and this login all on the cluster");
+    }
     rules.wanted().stream()
         .filter(acl -> !present.contains(acl))
         .forEach(acl -> problems.add("missing ACL: " + Acls.describe(acl)));
+  }
+
+  /** Brokers name the settings of their authorizer, but do not show the values. */
+  private boolean mayAllowEveryone() {
+    if (brokers.names.certified()) {
+      return false;
+    }
+    try {
+      return configs(ConfigResource.Type.BROKER, brokerIds()).values().stream()
+          .anyMatch(
+              it -> it.get(ALLOW_EVERYONE) != null && !value(it, ALLOW_EVERYONE).equals("false"));
+    } catch (ClusterAuthorizationException notEveryoneMay) {
+      return false;
+    }
   }
 
   private static void checkBroker(String id, Config config, List<String> problems) {

@@ -70,6 +70,12 @@ class StockBrokersTest {
       assertThat(pmesh(0, "kafka", "cut-over", "events", app))
           .contains("require labels from offsets");
     }
+    try (var open =
+        new StockKafka(dir.resolve("open"), tls, "allow.everyone.if.no.acl.found=true")) {
+      String admin = file("open", open.login("SASL_SSL", "SCRAM-SHA-512", "admin"));
+      pmesh(0, "kafka", "acls", admin, APP);
+      assertThat(pmesh(1, "doctor", admin, APP)).contains("allow.everyone.if.no.acl.found");
+    }
   }
 
   /** As an editor on Windows saves it. */

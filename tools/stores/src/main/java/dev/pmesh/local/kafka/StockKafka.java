@@ -57,8 +57,9 @@ public final class StockKafka implements AutoCloseable {
    * Returns once it listens.
    *
    * @param tls any that are valid for 127.0.0.1
+   * @param more further settings, each as NAME=VALUE
    */
-  public StockKafka(Path dir, Credentials tls) throws IOException {
+  public StockKafka(Path dir, Credentials tls, String... more) throws IOException {
     this.authority = tls.caFile();
     Files.createDirectories(dir);
     Files.writeString(
@@ -66,7 +67,7 @@ public final class StockKafka implements AutoCloseable {
         Files.readString(tls.keyFile()) + Files.readString(tls.certFile()));
     Files.writeString(
         dir.resolve("server.properties"),
-        SETTINGS.formatted(plainPort, tlsPort, Ports.free(), dir));
+        SETTINGS.formatted(plainPort, tlsPort, Ports.free(), dir) + String.join("\n", more));
     StringBuilder module = new StringBuilder(module("PLAIN", "admin"));
     USERS.forEach(user -> module.append(" user_%1$s=\"%1$s-secret\"".formatted(user)));
     module.append("; ").append(module("SCRAM-SHA-512", "admin"));
