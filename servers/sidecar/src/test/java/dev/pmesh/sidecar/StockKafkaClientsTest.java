@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -245,8 +246,44 @@ class StockKafkaClientsTest extends BrokerScenario {
     }
   }
 
-  private KafkaStreams count(String in, String out, Path dir) throws IOException {
+  @Test
+  void kafkaStreamsGoesOnAfterACommitThatItsLabelHasOutgrown(@TempDir Path dir) throws Exception {
+    String in = topicWith("open");
+    String out = broker.topic("out");
+    broker.brokers.createTopics(Map.of(in + "-counts-changelog", 1));
+    Map<String, Object> slow = Map.of("commit.interval.ms", 5000, "statestore.cache.max.bytes", 0);
+    try (KafkaStreams streams = count(in, out, dir, slow);
+        var producer =
+            broker.guard(gateway).producer(new StringSerializer(), new StringSerializer());
+        var uncommitted = rawReader(out)) {
+      await()
+          .pollInSameThread()
+          .atMost(PATIENCE)
+          .until(() -> !uncommitted.poll(Duration.ofMillis(50)).isEmpty());
+      request("faith", () -> producer.send(new ProducerRecord<>(in, "ann", "quaker")).get());
+      assertThat(read(out, 2)).hasSize(2).last().isEqualTo("2 [religion]");
+    }
+  }
 
+  /** Sees a transaction's records before its commit. */
+  private KafkaConsumer<String, String> rawReader(String topic) throws IOException {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.behind(rig.sidecar(mesh, "matcher")),
+            "auto.offset.reset",
+            "earliest");
+    var reader = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    reader.assign(List.of(new TopicPartition(topic, 0)));
+    return reader;
+  }
+
+  private KafkaStreams count(String in, String out, Path dir) throws IOException {
+    return count(in, out, dir, Map.of());
+  }
+
+  private KafkaStreams count(String in, String out, Path dir, Map<String, Object> more)
+      throws IOException {
     StreamsBuilder builder = new StreamsBuilder();
     builder.stream(in)
         .groupByKey()
@@ -275,6 +312,7 @@ class StockKafkaClientsTest extends BrokerScenario {
             Serdes.StringSerde.class,
             "default.value.serde",
             Serdes.StringSerde.class));
+    settings.putAll(more);
     KafkaStreams streams = new KafkaStreams(builder.build(), settings);
     streams.start();
     return streams;

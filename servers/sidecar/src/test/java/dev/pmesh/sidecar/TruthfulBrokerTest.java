@@ -357,6 +357,37 @@ class TruthfulBrokerTest extends BrokerScenario {
     assertThat(read(out, 1)).containsExactly("open []");
   }
 
+  @Test
+  void aTransactionStandsThoughItsProgramGetsAnotherMemberBeforeTheCommit() throws Exception {
+    mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {\"topic:t-*\": key}\n");
+    List<String> inputs = List.of(broker.topic("in"), broker.topic("in"));
+    try (var producer =
+        broker.guard(gateway).producer(new StringSerializer(), new StringSerializer())) {
+      for (String topic : inputs) {
+        String member = "" + inputs.indexOf(topic);
+        request("town", () -> producer.send(new ProducerRecord<>(topic, member, "Oslo")).get());
+      }
+    }
+    String out = broker.topic("out");
+    Rig.Running job =
+        python(
+            "scorer",
+            """
+        producer = Producer({**brokers, 'transactional.id': sys.argv[1]})
+        producer.init_transactions()
+        read(sys.argv[2], 1)
+        producer.begin_transaction()
+        send(producer, sys.argv[1], 'copy', key='0')
+        read(sys.argv[3], 1)
+        producer.commit_transaction()
+        """,
+            out,
+            inputs.get(0),
+            inputs.get(1));
+    assertThat(job.lines()).containsExactly("sent");
+    assertThat(read(out, 1)).containsExactly("copy [city]");
+  }
+
   private void withdrawFromAds(String... members) {
     mesh.apply(
         POLICY + "  model: [city]\nconsent: {ads: opt_out}\nsubjects: {\"topic:t-ads-*\": key}\n");

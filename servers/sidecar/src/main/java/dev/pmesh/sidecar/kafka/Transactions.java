@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -30,6 +31,11 @@ final class Transactions {
 
   /** The first version of EndTxn whose clients know TRANSACTION_ABORTABLE. */
   private static final short KNOWS_ABORTABLE = 4;
+
+  /**
+   * The client ids of Kafka Streams, which shuts down at an abortable commit, and not if fenced.
+   */
+  private static final Pattern STREAMS = Pattern.compile("-StreamThread-\\d+-producer$");
 
   private record Write(Peer writer, Topic topic, Label label) {}
 
@@ -80,11 +86,7 @@ final class Transactions {
       // This may be the repeat of a commit that took effect. If so, the brokers refuse to abort.
       var aborted = (EndTxnResponseData) broker.ask(header, end.duplicate().setCommitted(false));
       if (aborted.errorCode() == Errors.NONE.code()) {
-        Errors abortable =
-            header.apiVersion() >= KNOWS_ABORTABLE
-                ? Errors.TRANSACTION_ABORTABLE
-                : Errors.UNKNOWN_PRODUCER_ID;
-        return new EndTxnResponseData().setErrorCode(abortable.code());
+        return new EndTxnResponseData().setErrorCode(tryAgain(header).code());
       }
       if (aborted.errorCode() != Errors.INVALID_TXN_STATE.code()) {
         return aborted;
@@ -98,6 +100,16 @@ final class Transactions {
     return answer;
   }
 
+  /** The error after which this client makes an aborted transaction again. */
+  private static Errors tryAgain(RequestHeader header) {
+    if (STREAMS.matcher(header.clientId()).find()) {
+      return Errors.PRODUCER_FENCED;
+    }
+    return header.apiVersion() >= KNOWS_ABORTABLE
+        ? Errors.TRANSACTION_ABORTABLE
+        : Errors.UNKNOWN_PRODUCER_ID;
+  }
+
   private boolean stands(Open transaction) {
     Zone zone = gate.open(Label.PUBLIC, "commit", null);
     try {
@@ -109,7 +121,7 @@ final class Transactions {
         Label checked = write.topic.under(gate.policy()).onCommit(label);
         Denial.requireNone(write.topic.tryWrite(gate, gate.policy(), zone, checked));
       }
-      if (transaction.writes.stream().allMatch(write -> write.label.covers(label))) {
+      if (transaction.writes.stream().allMatch(write -> hasAllOf(write, label))) {
         return true;
       }
       transaction.lacked = label;
@@ -118,5 +130,11 @@ final class Transactions {
       log.warn("A commit was {}", blocked.getMessage());
     }
     return false;
+  }
+
+  /** By what a header keeps. A program that fetches ahead gains members all the time. */
+  private boolean hasAllOf(Write write, Label label) {
+    Topic.Rules rules = write.topic.under(gate.policy());
+    return rules.stored(write.label).portable().covers(rules.stored(label).portable());
   }
 }
