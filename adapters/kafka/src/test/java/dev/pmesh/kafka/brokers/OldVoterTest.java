@@ -3,33 +3,36 @@ package dev.pmesh.kafka.brokers;
 import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that returns with old metadata does not vote or lead with it. */
 class OldVoterTest extends RecoveryScenario {
-  @Test
-  void anOldDiskDoesNotVoteWhileTheOnlyFullCopyIsAway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldDiskDoesNotVoteWhileTheOnlyFullCopyIsAway(boolean led) throws Exception {
     write("early");
     int first = killLeader();
-    int leader = quorum().leaderId();
-    int follower = 3 - first - leader;
-    kafka.broker(leader).pause();
-    copy(kafka.folder(leader), dir.resolve("backup"));
-    kafka.broker(leader).resume();
+    int old = inPair(first, led);
+    int full = 3 - first - old;
+    kafka.broker(old).pause();
+    copy(kafka.folder(old), dir.resolve("backup"));
+    kafka.broker(old).resume();
     awaitBrokers(2);
     write("early");
 
-    kafka.broker(follower).kill();
-    kafka.broker(leader).kill();
-    wipe(leader);
-    copy(dir.resolve("backup"), kafka.folder(leader));
-    kafka.broker(leader).start();
+    kafka.broker(full).kill();
+    kafka.broker(old).kill();
+    wipe(old);
+    copy(dir.resolve("backup"), kafka.folder(old));
+    kafka.broker(old).start();
     kafka.broker(first).start();
     Awaitility.await()
         .atMost(LONG)
-        .until(() -> kafka.broker(leader).logTail().contains("Not starting"));
+        .until(() -> kafka.broker(old).logTail().contains("Not starting"));
     assertNoneListens();
 
-    kafka.broker(follower).start();
+    kafka.broker(full).start();
     awaitBrokers(3);
     assertNothingLost();
   }

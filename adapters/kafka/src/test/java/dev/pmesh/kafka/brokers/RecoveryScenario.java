@@ -234,4 +234,10 @@ abstract class RecoveryScenario {
       }
     }
   }
+
+  /** The leader or the follower of the two that are left. */
+  int inPair(int gone, boolean leads) throws Exception {
+    int leader = quorum().leaderId();
+    return leads ? leader : 3 - gone - leader;
+  }
 }

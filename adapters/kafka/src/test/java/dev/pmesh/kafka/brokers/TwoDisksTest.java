@@ -5,32 +5,35 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers do not serve when both disks that held a record are lost or old. */
 class TwoDisksTest extends RecoveryScenario {
-  @Test
-  void afterTwoLostDisksNoBrokerServesUntilOneIsFoundAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterTwoLostDisksNoBrokerServesUntilOneIsFoundAgain(boolean led) throws Exception {
     write("pair");
     awaitInSync();
     int first = killLeader();
-    int leader = quorum().leaderId();
-    int follower = 3 - first - leader;
-    List<Integer> pair = Stream.of(leader, follower).sorted().toList();
+    int found = inPair(first, led);
+    int lost = 3 - first - found;
+    List<Integer> pair = Stream.of(found, lost).sorted().toList();
     write("pair");
     write("unknown-to-the-third");
     pair.forEach(node -> kafka.broker(node).kill());
-    takeOut(leader, dir.resolve("found"));
-    wipe(follower);
-    wipe(leader);
+    takeOut(found, dir.resolve("found"));
+    wipe(lost);
+    wipe(found);
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
     for (int node : List.of(0, 1, 2)) {
       Awaitility.await().atMost(LONG).until(() -> saysLost(node, pair.toString()));
     }
     assertNoneListens();
 
-    kafka.broker(leader).kill();
-    putBack(dir.resolve("found"), leader);
-    kafka.broker(leader).start();
+    kafka.broker(found).kill();
+    putBack(dir.resolve("found"), found);
+    kafka.broker(found).start();
     awaitBrokers(3);
     assertNothingLost();
   }

@@ -3,14 +3,22 @@ package dev.pmesh.weaver.heap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Custody;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.tuple.MutablePair;
@@ -120,6 +128,45 @@ class WeakTableTest extends PlacesFixture {
     assertCarriesInPlumbing(
         faith -> WeakTableTest.class.getDeclaredMethod("encode", String.class).invoke(null, faith));
     assertCarriesInPlumbing(faith -> new ProducerRecord<>("notes", encode(faith)).value());
+  }
+
+  @Test
+  void threadsAgreeOnEachCellWhileTheTableIsRebuilt() throws Exception {
+    List<Object> holders = Stream.generate(Object::new).limit(100_000).toList();
+    Callable<List<Cell>> claim = () -> holders.stream().map(Cells::of).toList();
+    ExecutorService pool = Executors.newFixedThreadPool(4);
+    List<Future<List<Cell>>> claims = pool.invokeAll(Collections.nCopies(4, claim));
+    pool.shutdown();
+    System.gc();
+    Stream.generate(Object::new).limit(300_000).forEach(Cells::of);
+    for (Future<List<Cell>> each : claims) {
+      assertThat(each.get().equals(holders.stream().map(Cells::find).toList())).isTrue();
+    }
+  }
+
+  private static byte[] encodeIn(Context labelled) {
+    Context before = labelled.attach();
+    ByteBuffer out = ByteBuffer.allocate(4).putInt(7);
+    labelled.detach(before);
+    return out.array();
+  }
+
+  @Test
+  void anArrayIsLabelledIfItsMakerLeavesTheZoneBeforeItReturns() throws Exception {
+    request(
+        () -> {
+          readReligion();
+          Context labelled = Context.current();
+          assertThat(Stamps.ofAll(inNoZone(labelled)).label().covers(religion)).isTrue();
+        });
+  }
+
+  /** It names no scope, or its variables would be tracked and would carry the label. */
+  private static byte[] inNoZone(Context labelled) throws Exception {
+    Method resume = Custody.class.getMethod("resume", Custody.Tenure.class);
+    try (var none = (AutoCloseable) resume.invoke(Custody.NONE, Custody.Tenure.CALLBACK)) {
+      return encodeIn(labelled);
+    }
   }
 
   @Test

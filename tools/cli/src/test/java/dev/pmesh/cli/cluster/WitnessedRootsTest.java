@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Place.Kind;
-import dev.pmesh.protocol.admin.AdminClient;
-import dev.pmesh.protocol.wire.CommitRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,9 +24,7 @@ class WitnessedRootsTest extends WholeSite {
     eventually(() -> assertThat(admin.status().getSuspended()).isTrue());
 
     cluster.awaitReady();
-    // Its fence would wait a minute for the leases of the lost commits.
-    var change = AdminClient.change(POLICY.formatted("matchmaking"));
-    admin.commit(CommitRequest.newBuilder().setChange(change).setResume(true).build());
+    pmesh(0, "policy", "apply", dir.resolve("policy.yaml").toString(), "--resume");
     awaitWitnessed(cluster.places(Kind.DATABASE));
     assertThat(admin.status().getSuspended()).isFalse();
   }
