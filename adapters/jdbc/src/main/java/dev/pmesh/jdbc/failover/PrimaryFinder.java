@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.failover;
 
+import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.internal.store.Queries;
@@ -37,9 +38,10 @@ final class PrimaryFinder {
   /** A busy server is silent again and again, and connections are dear. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** No row for a standby, and 0 for a primary without a keeper. */
+  /** Its term and origin: no row for a standby, and 0 for a primary without a keeper. */
   private static final String TERM =
       "SELECT coalesce(nullif(pg_catalog.current_setting('pmesh.term', true), ''), '0')"
+          + " || concat(' ', pg_catalog.current_setting('pmesh.origin', true))"
           + " WHERE NOT pg_catalog.pg_is_in_recovery()";
 
   private static final ThreadFactory THREADS =
@@ -52,6 +54,7 @@ final class PrimaryFinder {
   private final Map<String, SQLException> failures = new HashMap<>();
   private @Nullable String primary;
   private long term;
+  private String origin = "";
   private int waiters;
   private int silentTicks;
   private int suspectTicks;
@@ -210,8 +213,14 @@ final class PrimaryFinder {
 
   private synchronized void note(String address, List<String> answer) {
     failures.remove(address);
-    long its = answer.isEmpty() ? -1 : Long.parseLong(answer.get(0));
-    if (its > term || (its == term && primary == null)) {
+    if (answer.isEmpty()) {
+      return;
+    }
+    List<String> parts = Splitter.on(' ').splitToList(answer.get(0));
+    long its = Long.parseLong(parts.get(0));
+    // A restore forgets the terms before it, so those of two origins cannot be compared.
+    boolean restored = its > 0 && !parts.get(1).equals(origin);
+    if (its > term || (primary == null && (its == term || restored))) {
       if (its > term && term > 0) {
         // What waits for the old primary will never be committed.
         servers.entrySet().stream()
@@ -220,6 +229,7 @@ final class PrimaryFinder {
       }
       primary = address;
       term = its;
+      origin = parts.get(1);
       notifyAll();
     }
   }
