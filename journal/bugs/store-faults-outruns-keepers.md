@@ -14,7 +14,7 @@
 | A standby has caught up | 23.6 |
 
 At a load of 30, the whole took about 8 s. So the first call was a wrong guess as the main cause: half the time passes before the keeper has started its server.
-The next step is to profile a keeper's start, and to start its server before its links.
+A profile at a load of 50 has the server launched after 1.44 s. Opening the class path's jars takes 0.45 s of that, the JSON library 0.32 s, and keys and TLS 0.25 s. Nothing in it waits, so only less work would help, and no order of steps.
 
 In the same run `ShortRunTest` stalled for up to 32 s. `faults.json` ended with suspended roots. In its rerun at a load of 145, a wiped root had not rejoined when the next got an old disk.
 `FrozenStandbysTest`, which had also failed once, passed seven runs at loads of 48 to 207, three of them on one shared core. Its cause is not known.

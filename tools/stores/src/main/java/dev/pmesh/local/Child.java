@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * descendants too. It is killed when this JVM exits, unless it was detached.
  */
 public final class Child implements AutoCloseable {
-  private static final Duration GRACE = Duration.ofSeconds(20);
+  public static final Duration GRACE = Duration.ofSeconds(20);
   private static final int LOG_TAIL_BYTES = 3000;
 
   private final Launch launch;
@@ -71,8 +71,12 @@ public final class Child implements AutoCloseable {
   }
 
   /** Asks the process to end, and kills it if it has not after 20 seconds. */
-  public synchronized void stop() {
-    ProcessTrees.stop(handle(), GRACE);
+  public void stop() {
+    stop(GRACE);
+  }
+
+  public synchronized void stop(Duration grace) {
+    ProcessTrees.stop(handle(), grace);
     process.onExit().join();
   }
 

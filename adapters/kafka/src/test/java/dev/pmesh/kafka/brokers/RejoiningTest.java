@@ -19,13 +19,24 @@ class RejoiningTest extends RecoveryScenario {
     write("pair");
 
     for (boolean leads : List.of(true, false)) {
-      int leader = quorum().leaderId();
-      Child restarted = kafka.broker(leads ? leader : 3 - away - leader);
+      Child restarted = kafka.broker(inPair(away, leads));
       restarted.stop();
       restarted.start();
       awaitBrokers(2);
       write("pair");
     }
+
+    // A stop in the middle of a start, once the farewell has been taken.
+    int twice = quorum().leaderId();
+    Path left = kafka.folder(twice).resolve("logs/farewell");
+    kafka.broker(twice).stop();
+    kafka.broker(twice).start();
+    Awaitility.await().atMost(LONG).until(() -> !Files.exists(left));
+    kafka.broker(twice).stop();
+    assertThat(left).exists();
+    kafka.broker(twice).start();
+    awaitBrokers(2);
+    write("pair");
 
     // A snapshot of the stopped node has a farewell too, and lacks what was written since.
     int node = quorum().leaderId();

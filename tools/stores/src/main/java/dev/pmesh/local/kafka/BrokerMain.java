@@ -99,6 +99,8 @@ public final class BrokerMain {
     StatusPort status =
         new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs), health, starvation);
     Heirs heirs = new Heirs(cluster.others(index), logs, status::introduce);
+    Exit exit = new Exit(heirs);
+    Runtime.getRuntime().addShutdownHook(new Thread(exit::stop, "broker-stop"));
     // While all its peers serve, it catches up whatever its disk is.
     await(
         "the roots",
@@ -128,12 +130,10 @@ public final class BrokerMain {
       gate.election(answers.get()).write(logs.resolve(StatusPort.METADATA), cluster.ids());
     }
     status.reached(Stage.VOTING);
-    AtomicBoolean whole = new AtomicBoolean();
     KafkaNode node = KafkaNode.of(config, commit);
     Loading.holdMetrics();
     OwnSession.keep(node.broker());
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> stop(node, heirs, whole.get()), "broker-stop"));
+    exit.include(node);
     node.controller().startup();
     LocalController controller = new LocalController(node.controller());
     PeerWatch watch = PeerWatch.start(cluster, index, status, controller);
@@ -182,19 +182,43 @@ public final class BrokerMain {
       SickLeave.watch(node, controller, watch, health, starvation);
     }
     disks.awaitCatchUp(controller::image, node.broker().lifecycleManager().brokerEpoch());
-    whole.set(true);
+    exit.whole = true;
     node.broker().awaitShutdown();
   }
 
-  private static void stop(KafkaNode node, Heirs heirs, boolean whole) {
-    syncSnapshots();
-    node.stop();
-    try {
-      if (whole) {
-        heirs.appoint();
+  /** A stop in good order, at any step of the start. */
+  private static final class Exit {
+    private final Heirs heirs;
+    private @Nullable KafkaNode node;
+    private boolean begun;
+    private volatile boolean whole;
+
+    Exit(Heirs heirs) {
+      this.heirs = heirs;
+    }
+
+    /** Call before the node starts. */
+    synchronized void include(KafkaNode starting) throws IOException {
+      if (begun) {
+        throw new IOException("it is being stopped");
       }
-    } catch (IOException | InterruptedException e) {
-      LOG.warn("Could not note the shutdown: {}", e.toString());
+      heirs.dropFarewell();
+      node = starting;
+    }
+
+    synchronized void stop() {
+      begun = true;
+      if (node != null) {
+        syncSnapshots();
+        node.stop();
+      }
+      try {
+        if (whole || heirs.confirm()) {
+          heirs.appoint();
+        }
+      } catch (IOException | InterruptedException e) {
+        LOG.warn("Could not note the shutdown: {}", e.toString());
+      }
     }
   }
 

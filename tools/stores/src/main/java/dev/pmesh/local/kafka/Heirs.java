@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.pmesh.local.witness.Farewell;
 import dev.pmesh.local.witness.Lives;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,7 @@ final class Heirs {
     this.peers = peers;
     this.file = logs.resolve(FILE);
     this.introductions = introductions;
-    this.left = Farewell.take(file).filter(found -> !NewDisks.isMarked(logs));
+    this.left = Farewell.read(file).filter(found -> !NewDisks.isMarked(logs));
   }
 
   /**
@@ -61,6 +62,11 @@ final class Heirs {
   boolean confirm() {
     return left.isPresent()
         && left.get().heirs().stream().allMatch(heir -> meet(heir) && confirming.contains(heir));
+  }
+
+  /** Call before this life takes part, and once a stop would leave a farewell of its own. */
+  void dropFarewell() throws IOException {
+    Files.deleteIfExists(file);
   }
 
   /** Call after the last write. It takes the first peers to answer that make a majority with it. */

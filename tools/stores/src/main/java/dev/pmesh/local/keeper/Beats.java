@@ -2,16 +2,17 @@ package dev.pmesh.local.keeper;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
-/** Carries a primary's beats to one standby, for as long as its term lasts. */
-record Beats(Leadership leadership, Leadership.Follower standby, Link link, Server server)
+/** Carries a primary's beats to one standby, for as long as its term lasts and it can work. */
+record Beats(Leadership leadership, Leadership.Follower standby, Link link, BooleanSupplier silent)
     implements Runnable {
   @Override
   public void run() {
     try (link) {
       while (leadership.lasts()) {
-        if (!server.isFrozen()) {
+        if (!silent.getAsBoolean()) {
           beat();
         }
         Keeper.pause(standby.pauseMillis());

@@ -78,10 +78,18 @@ final class Canvasser {
           () -> replies.add(line.call.apply(question()).or(() -> line.call.apply(question()))));
     }
     Optional<Farewell> farewell = Optional.empty();
-    for (int i = 1; i < Shard.COPIES && farewell.isEmpty(); i++) {
+    for (int i = 1; i < Shard.COPIES; i++) {
       Optional<Reply> next = replies.poll(LEAVE_MILLIS, TimeUnit.MILLISECONDS);
-      if (next != null) {
-        farewell = next.flatMap(reply -> allegiance.leave(life, reply.standing().copy()));
+      if (next != null && next.isPresent()) {
+        Standing peer = next.get().standing();
+        if (farewell.isEmpty() || peer.leads()) {
+          Optional<Farewell> earlier = farewell;
+          farewell = allegiance.leave(life, peer.copy()).or(() -> earlier);
+        }
+        // Once this copy is gone, the third can do nothing without its primary.
+        if (farewell.isPresent() && (peer.leads() || !peer.led())) {
+          break;
+        }
       }
     }
     return farewell;

@@ -60,6 +60,11 @@ final class Donor {
     hold = null;
   }
 
+  /** Whether the third copy has all that the primary has now, so that this one's data is spare. */
+  boolean isMatchedByThird(Copy primary) throws SQLException {
+    return thirdPasses(primary, node.flushedAt(primary.address()) - 1);
+  }
+
   private Source ask(Reign reign) {
     String primary = shard.copies().get(reign.primary()).address();
     try {
@@ -72,12 +77,19 @@ final class Donor {
     } catch (SQLException down) {
       return Source.UNPREPARED;
     }
-    String third = shard.copies().get(shard.third(reign.primary(), node.name())).name();
+    return thirdPasses(shard.copies().get(reign.primary()), reign.history().lastFork())
+        ? Source.TO_REWIND
+        : Source.TO_COPY;
+  }
+
+  private boolean thirdPasses(Copy primary, long position) {
+    String third =
+        shard.copies().get(shard.third(shard.indexOf(primary.name()), node.name())).name();
     for (long end = Keeper.millis() + THIRD_MILLIS; Keeper.millis() < end; Keeper.pause(100)) {
-      if (node.findsStandbyPast(primary, third, reign.history().lastFork())) {
-        return Source.TO_REWIND;
+      if (node.findsStandbyPast(primary.address(), third, position)) {
+        return true;
       }
     }
-    return Source.TO_COPY;
+    return false;
   }
 }

@@ -38,6 +38,7 @@ public final class Keeper {
 
   private static final long IN_TOUCH_MILLIS = 500;
   private static final long DETACH_MILLIS = 2000;
+  private static final long STUCK_MILLIS = 1000;
 
   /** By then, the clients have their new connections. */
   private static final long CHECKPOINT_MILLIS = 2000;
@@ -64,6 +65,7 @@ public final class Keeper {
 
   private volatile @Nullable Leadership leadership;
   private volatile boolean stopping;
+  private volatile long steppedAt = millis();
   private volatile long recoveredAt = millis();
 
   /** Without the addresses of the roots, a crash of all copies leaves their rows in doubt. */
@@ -89,7 +91,7 @@ public final class Keeper {
     witness =
         DiskWitness.of("postgres/" + shard.copies().get(self), count, node.credentials(), roots);
     farewell = node.data().resolve("pmesh_farewell");
-    Optional<Farewell> left = Farewell.take(farewell);
+    Optional<Farewell> left = Farewell.read(farewell);
     if (left.isPresent() && replica.isAsItWasLeft()) {
       allegiance.resume(left.get());
     }
@@ -119,6 +121,13 @@ public final class Keeper {
   }
 
   public void run() throws IOException, InterruptedException {
+    lock.lock();
+    try {
+      Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown));
+      Files.deleteIfExists(farewell);
+    } finally {
+      lock.unlock();
+    }
     Copy self = shard.copies().get(shard.indexOf(node.name()));
     witness.relayTo(new Obedience(node.dir(), new RevokedClients(node)::shutOut));
     new Listener(self, this::answer, allegiance::lose).start(node.credentials());
@@ -132,7 +141,6 @@ public final class Keeper {
       Copy peer = shard.copies().get(other);
       new LinkProbe(health, other, peer.host(), peer.keeperPort()).start();
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown));
     long inTouchAt = millis();
     for (long backoff = 0; !stopping; ) {
       if (millis() >= inTouchAt) {
@@ -145,6 +153,7 @@ public final class Keeper {
         pause(backoff);
         backoff = Math.min(2 * backoff + 250, LONGEST_BACKOFF_MILLIS);
       }
+      steppedAt = millis();
       canvasser.tick();
       Leadership own = leadership;
       if (own == null || own.isPromoted()) {
@@ -327,12 +336,18 @@ public final class Keeper {
       leadership = own;
       for (int other : shard.others(mandate.winner())) {
         Link link = new Link(shard, other, node.credentials());
-        spawn("beats", new Beats(own, own.new Follower(other), link, server));
+        spawn("beats", new Beats(own, own.new Follower(other), link, this::cannotLead));
       }
       return true;
     } finally {
       lock.unlock();
     }
+  }
+
+  /** A sick disk may hold up the very step that would stand aside, if only by its log. */
+  private boolean cannotLead() {
+    return server.isFrozen()
+        || (millis() - steppedAt > STUCK_MILLIS && health.reasonToYield().isPresent());
   }
 
   /** A primary hands over first, so that clients do not wait for its last checkpoint. */

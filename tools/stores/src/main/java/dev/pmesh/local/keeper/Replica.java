@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import dev.pmesh.local.Child;
 import dev.pmesh.local.keeper.Donor.Source;
 import dev.pmesh.local.keeper.History.Era;
 import dev.pmesh.local.keeper.Ledger.State;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +38,9 @@ final class Replica {
   /** A standby fetches the current log file twice before it confirms a new primary's commits. */
   private static final int SEGMENT_MB = 2;
 
+  /** Within the five minutes that a keeper gets to stop. */
+  private static final Duration LAST_CHECKPOINT = Duration.ofMinutes(4);
+
   private static final long REST_MILLIS = 1000;
   private static final int FAILED_STARTS = 3;
 
@@ -49,6 +54,10 @@ final class Replica {
   private boolean up;
   private boolean rewound;
   private int failedStarts;
+
+  /** Whether this process has had its server follow or lead. */
+  private boolean tookPart;
+
   private @Nullable Reign followed;
 
   /** Known only while it follows nobody. */
@@ -143,6 +152,7 @@ final class Replica {
         Keeper.pause(50);
       }
     }
+    tookPart = true;
     long received = holding().position();
     holding = null;
     History past = ledger.history();
@@ -200,13 +210,13 @@ final class Replica {
     halt();
   }
 
-  /** Whether the server ended in good order. */
+  /** Whether the server ended in good order, or had yet to confirm anything. */
   boolean shutDown(boolean asPrimary) throws IOException {
-    boolean orderly = server.stop();
+    boolean orderly = server.stop(LAST_CHECKPOINT);
     if (orderly && asPrimary) {
       save(ledger.in(State.CLOSED));
     }
-    return orderly;
+    return orderly || !tookPart;
   }
 
   /** False for data that has been put there, or has run with no keeper. */
@@ -236,7 +246,7 @@ final class Replica {
     log.info("{} from {}", byRewinding ? "Rewinding" : "Copying the data", primary.name());
     allegiance.setReady(false);
     allegiance.doubtDisk();
-    server.stop();
+    server.stop(Child.GRACE);
     server.killOrphans();
     forgetServer();
     donor.holdLog(primary);
@@ -246,6 +256,7 @@ final class Replica {
     }
     rewound = byRewinding && node.rewindTo(primary.address());
     if (!rewound) {
+      makeRoomForCopyOf(primary);
       node.copyFrom(primary.address());
     }
     // A whole copy brings the log that it needs. A rewound one has yet to fetch it.
@@ -258,7 +269,17 @@ final class Replica {
     }
   }
 
+  private void makeRoomForCopyOf(Copy primary) throws IOException, SQLException {
+    if (node.hasData()
+        && !node.hasRoomForCopyOf(primary.address())
+        && (!isUsable() || donor.isMatchedByThird(primary))) {
+      log.warn("Deleting the old data first, to make room");
+      node.discardData();
+    }
+  }
+
   private void begin(Reign reign) throws IOException {
+    tookPart = true;
     TermFile.write(node.data(), reign.term());
     log.info("Following {} in term {}", shard.copies().get(reign.primary()).name(), reign.term());
     followed = reign;
@@ -278,6 +299,7 @@ final class Replica {
       server.assume(following(reign));
     }
     Progress now = server.progress();
+    server.requireCapacities(now);
     boolean streaming = now.timeline() == Collections.max(reign.timelines().keySet());
     if (!allegiance.standing().whole()
         && streaming

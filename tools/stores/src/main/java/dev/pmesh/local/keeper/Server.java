@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.local.Child;
+import dev.pmesh.local.Launch;
 import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.local.postgres.PostgresNode;
 import java.io.IOException;
@@ -47,6 +48,8 @@ final class Server {
   private static final int IDLE_REPLAY_MILLIS = 7000;
 
   private static final int LOOK_MILLIS = 1000;
+  private static final int SENDERS_MILLIS = 3000;
+
   private static final Pattern RECOVERY = Pattern.compile(": (startup|walreceiver)\\b");
 
   private static final String RECEIVED = "coalesce(pg_last_wal_receive_lsn() - '0/0', 0)";
@@ -56,7 +59,8 @@ final class Server {
       SELECT coalesce(pg_last_wal_receive_lsn() - '0/0', 0), pg_last_wal_replay_lsn() - '0/0',
         EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
           AND wait_event = 'RecoveryRetrieveRetryInterval'),
-        coalesce((SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0)""";
+        coalesce((SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0),
+        CASE WHEN pg_is_in_recovery() THEN pg_is_wal_replay_paused() END""";
 
   /** A query on a standby can hold up its replay, and with it a promotion. */
   private static final String END_QUERIES =
@@ -76,6 +80,10 @@ final class Server {
   private volatile @Nullable Child process;
   private @Nullable Connection session;
   private @Nullable Connection forLease;
+  private boolean paused;
+
+  /** Whether its last run paused or ended by itself, as it does if its primary has outgrown it. */
+  private boolean mayBeOutgrown;
 
   /**
    * How far a standby is.
@@ -84,7 +92,7 @@ final class Server {
    * @param starved whether it has found no more log to replay
    * @param timeline the one that it is streaming, or 0
    */
-  record Progress(long received, long replayed, boolean starved, int timeline) {
+  record Progress(long received, long replayed, boolean starved, int timeline, boolean paused) {
     long end() {
       return Math.max(received, replayed);
     }
@@ -230,12 +238,38 @@ final class Server {
       Files.write(altered, kept);
     }
     writeRole(role);
+    Launch launch = node.launch();
+    if (mayBeOutgrown) {
+      raiseCapacities();
+    }
     // The command line outranks ALTER SYSTEM and every file.
     String pinned = "--synchronous_standby_names=" + awaited;
-    Child started = Child.start(node.launch().with(pinned).with(TermFile.KEPT));
+    Child started = Child.start(launch.with(pinned).with(TermFile.KEPT));
     // The keeper shuts it down in good order.
     started.detach();
     process = started;
+  }
+
+  private void raiseCapacities() throws IOException {
+    try {
+      node.raiseCapacities()
+          .forEach((name, value) -> log.warn("{} is now {}, as on the primary", name, value));
+    } catch (IllegalStateException | IllegalArgumentException e) {
+      log.warn("Cannot compare its settings with the primary's: {}", e.getMessage());
+    }
+  }
+
+  /** Throws if its replay has paused because a setting is lower than the primary's. */
+  void requireCapacities(Progress now) throws IOException, SQLException {
+    if (now.paused && !paused) {
+      for (Map.Entry<String, Integer> needed : node.neededCapacities().entrySet()) {
+        if (Integer.parseInt(query("SHOW " + needed.getKey())) < needed.getValue()) {
+          paused = true;
+          throw new IOException("the primary has a higher " + needed.getKey());
+        }
+      }
+    }
+    paused = now.paused;
   }
 
   /** Whether it takes connections yet. */
@@ -279,6 +313,7 @@ final class Server {
   void kill() {
     Child started = process;
     if (started != null) {
+      mayBeOutgrown = paused || (session == null && hasDied());
       started.kill();
     }
     forget();
@@ -286,13 +321,25 @@ final class Server {
 
   /** Whether it shut down in good order. */
   @CanIgnoreReturnValue
-  boolean stop() {
+  boolean stop(Duration grace) {
     Child started = process;
     if (started != null) {
-      started.stop();
+      Keeper.spawn("senders", () -> endSenders(started));
+      started.stop(grace);
     }
     forget();
     return started != null && started.exitCode() == 0;
+  }
+
+  /** A primary that stops waits for each standby that is connected, even for a silent one. */
+  private static void endSenders(Child stopping) {
+    for (Keeper.pause(SENDERS_MILLIS); stopping.alive(); Keeper.pause(LOOK_MILLIS)) {
+      stopping
+          .handle()
+          .children()
+          .filter(child -> procFile(child.pid(), "cmdline").contains(": walsender"))
+          .forEach(ProcessHandle::destroy);
+    }
   }
 
   /** Returns once every process of the server has been told of the new settings. */
@@ -334,7 +381,8 @@ final class Server {
     try (Statement statement = session().createStatement();
         ResultSet row = statement.executeQuery(PROGRESS)) {
       row.next();
-      return new Progress(row.getLong(1), row.getLong(2), row.getBoolean(3), row.getInt(4));
+      return new Progress(
+          row.getLong(1), row.getLong(2), row.getBoolean(3), row.getInt(4), row.getBoolean(5));
     }
   }
 
@@ -416,6 +464,7 @@ final class Server {
 
   private void forget() {
     process = null;
+    paused = false;
     close(session);
     close(forLease);
     session = null;

@@ -1,6 +1,8 @@
 package dev.pmesh.local.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
@@ -26,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -224,16 +227,40 @@ public final class PostgresNode {
     }
   }
 
+  /** Whether a copy of a primary's data and log is sure to fit beside what is here. */
+  public boolean hasRoomForCopyOf(String primary) throws SQLException {
+    return sizesOf(primary).fitIn(dir.toFile().getUsableSpace());
+  }
+
+  /** Deletes the data of this stopped server. */
+  public void discardData() throws IOException {
+    if (Files.exists(data)) {
+      delete(dir.resolve("data.old"));
+      delete(Files.move(data, dir.resolve("data.old")));
+    }
+  }
+
   /** Whether a rewind to a primary should take less time than a copy, or no copy would fit. */
   public boolean rewindsSooner(String primary) throws SQLException {
+    Sizes sizes = sizesOf(primary);
+    return Rewinds.beatsACopy(sizes.log, sizes.data, dir.toFile().getUsableSpace());
+  }
+
+  private record Sizes(long log, long data) {
+    boolean fitIn(long bytes) {
+      return log + data <= bytes;
+    }
+  }
+
+  private Sizes sizesOf(String primary) throws SQLException {
     try (Connection server = other(primary).connect();
         Statement sql = server.createStatement();
         var bytes =
             sql.executeQuery(
                 "SELECT (SELECT sum(size) FROM pg_ls_waldir()), sum(pg_database_size(oid))"
                     + " FROM pg_database")) {
-      return bytes.next()
-          && Rewinds.beatsACopy(bytes.getLong(1), bytes.getLong(2), dir.toFile().getUsableSpace());
+      bytes.next();
+      return new Sizes(bytes.getLong(1), bytes.getLong(2));
     }
   }
 
@@ -299,6 +326,38 @@ public final class PostgresNode {
     } catch (SQLException down) {
       return false;
     }
+  }
+
+  /** How much of its log another server, a primary, has on disk. */
+  public long flushedAt(String address) throws SQLException {
+    try (Connection server = other(address).connect();
+        Statement sql = server.createStatement();
+        var position = sql.executeQuery("SELECT pg_current_wal_flush_lsn() - '0/0'")) {
+      position.next();
+      return position.getLong(1);
+    }
+  }
+
+  /** The least value of each setting with which a standby can replay this data's log. */
+  public Map<String, Integer> neededCapacities() {
+    return Capacities.in(
+        Programs.run(List.of("env", "LC_ALL=C", binaries.path("pg_controldata"), "-D" + data)));
+  }
+
+  /** Raises those that its next start would fall short of, as ALTER SYSTEM does, and gives them. */
+  public Map<String, String> raiseCapacities() throws IOException {
+    Map<String, String> raised = new TreeMap<>();
+    neededCapacities()
+        .forEach(
+            (setting, least) -> {
+              String file = "--config-file=" + dir.resolve("conf").resolve(Settings.FILE);
+              String own = Programs.run(serverProgram("postgres", "-C", setting, file));
+              if (Integer.parseInt(own.strip()) < least) {
+                raised.put(setting, "" + least);
+              }
+            });
+    Files.write(data.resolve("postgresql.auto.conf"), configuration(raised), APPEND, SYNC);
+    return raised;
   }
 
   private Endpoint other(String address) {
@@ -417,10 +476,7 @@ public final class PostgresNode {
       builder.build(draft);
       user.own(draft);
       Syncs.tree(draft);
-      if (Files.exists(data)) {
-        delete(dir.resolve("data.old"));
-        delete(Files.move(data, dir.resolve("data.old")));
-      }
+      discardData();
       Files.move(draft, data);
       Programs.sync(dir);
       Programs.run(List.of("sync", dir.resolve("..").toString()));

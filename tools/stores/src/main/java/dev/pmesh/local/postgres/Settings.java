@@ -17,6 +17,8 @@ import java.util.Map;
 
 /** A server's configuration. It lives beside the data, so that a copy of the data has none. */
 final class Settings {
+  static final String FILE = "postgresql.conf";
+
   private static final String ACCESS =
       """
       hostssl all all all cert clientname=DN map=mesh
@@ -97,8 +99,7 @@ final class Settings {
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
     String revoked = "include_if_exists " + quote(RevokedClients.SETTING);
-    return Files.write(
-        dir.resolve("postgresql.conf"), Iterables.concat(lines(values), List.of(revoked)));
+    return Files.write(dir.resolve(FILE), Iterables.concat(lines(values), List.of(revoked)));
   }
 
   Map<String, String> values() {

@@ -30,11 +30,10 @@ public record Farewell(int format, long life, List<Integer> heirs, long term, bo
     return new Farewell(FORMAT, life, heirs, term, bound);
   }
 
-  /** Reads the file and removes it. One that cannot be understood counts as none. */
-  public static Optional<Farewell> take(Path file) throws IOException {
+  /** One that cannot be understood counts as none. */
+  public static Optional<Farewell> read(Path file) throws IOException {
     try {
       byte[] bytes = Files.readAllBytes(file);
-      Files.delete(file);
       return Optional.ofNullable(new ObjectMapper().readValue(bytes, Farewell.class))
           .filter(found -> found.format == FORMAT);
     } catch (NoSuchFileException | JacksonException none) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.local.Child;
+import dev.pmesh.local.Launch;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.pki.Authority;
@@ -48,11 +49,15 @@ abstract class Failovers {
                 .toList());
     for (Copy copy : shard.copies()) {
       PostgresNode server = shard.server(copy.name(), dir.resolve(copy.name()), store);
-      nodes.add(new Node(server, Child.start(shard.launch(server))));
+      nodes.add(new Node(server, Child.start(adapt(shard.launch(server)))));
     }
     awaitServing(nodes);
     run(primary(nodes), "CREATE TABLE t (n int)");
     write(nodes);
+  }
+
+  Launch adapt(Launch keeper) {
+    return keeper;
   }
 
   @AfterEach

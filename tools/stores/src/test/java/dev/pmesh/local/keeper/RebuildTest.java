@@ -2,7 +2,9 @@ package dev.pmesh.local.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** How an old primary becomes a standby. */
@@ -32,6 +34,25 @@ class RebuildTest extends Failovers {
     eventually(() -> run(primary, HOLDS).equals("1"));
     donor.releaseLog();
     eventually(() -> run(primary, HOLDS).equals("0"));
+  }
+
+  @Test
+  void oldDataMakesRoomForACopyOnlyIfTheThirdHasEveryCommit() throws Exception {
+    Node primary = primary(nodes);
+    Node moved = without(primary).get(0);
+    // It counts as log, takes no room, and is not copied.
+    shell("truncate -s 8T %s/%s", primary.server().data(), Path.of("pg_wal/sparse"));
+    moved.keeper().stop();
+    shell("touch %s/%s", moved.server().data(), Path.of("PG_VERSION"));
+    moved.keeper().start();
+    awaitServing(nodes);
+    assertThat(moved.keeper().launch().log()).content().contains("to make room");
+    write(nodes);
+
+    without(primary).get(1).keeper().kill();
+    write(List.of(primary));
+    Donor donor = new Donor(moved.server(), shard);
+    assertThat(donor.isMatchedByThird(shard.primary(store).orElseThrow())).isFalse();
   }
 
   private Node deposeWithALostCommit() throws SQLException {
