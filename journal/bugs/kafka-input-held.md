@@ -26,6 +26,10 @@ Where it says nothing, the adapter waits in the shapes that usually mean work, a
 | Hand the input over again after a while | The next call leaves the same item. |
 | Store the held input in a topic, and commit | Nothing says when it may leave that topic, so every start handles all of them again. |
 | Go on past a held input without limit | The service then looks well, and its next rebalance handles days of input again. |
+| Commit past held inputs, and list them in the offset's metadata for the next owner | It would free a registry or a window, whose few inputs can come again at each start. But the list has 4 KB and a cache's has no bound, members of earlier releases would drop it, and keyed state cannot count an input twice. It was not built. |
 | Wait in every row | Each handler that caches or counts would stop. |
+
+So the three cannot have one rule. It would have to commit a registry's input (queue-as-list-stops-commits) and a pool's (this bug), and keep an outbox's (kafka-work-unseen), and the table's first row has one history for both kinds.
+Only a rule that needs no such choice is left: keep every input that has left anything in memory, for as long as that is there. For a counter that is all input for ever.
 
 **Test.** `BareItemsTest` has the choices of the first four rows.

@@ -6,8 +6,9 @@
 
 **Cause.** Kafka drops an idle group's offsets after seven days by the wall clock.
 
-**Fixed in part.** The brokers that pmesh starts keep offsets for 4,000 years. Producers' ids still expire by the wall clock: each start of a client makes a new one, so they cannot be kept.
+**Fix.** The brokers that pmesh starts keep offsets for 4,000 years. Producers' ids cannot be kept for good, since each start of a client makes a new one. They and transactional ids now expire by the retention clock.
+Before that, a jump dropped an id, and its producer's retry was stored a second time. The wall clock still times a transaction out, which aborts it and tells its producer.
 
 **Cost.** A group that is never used again stays until an operator deletes it.
 
-**Test.** `PositionTest.noClockCanExpireAnIdleGroupsOffsets` reads the setting from a running broker. No test moves its clock.
+**Test.** `PositionTest.noClockCanExpireAnIdleGroupsOffsets` reads the setting from a running broker. `RetentionClockTest.aJumpOfTheWallClockDoesNotMakeARetryANewRecord` moves a log's clock. For transactional ids, only the edit's match is checked, at each start.

@@ -10,6 +10,17 @@
 
 **Cost.** A producer that chose `acks=1` must drop that, and then waits for the copies.
 
-**Still open.** Unmodified brokers acknowledge before their disks have a record, unless a topic has `flush.messages=1`. The adapter could refuse every other topic. That would stop each send on a cluster with Kafka's defaults, also for a service that only observes, and it has not been built. Kafka's `StockBrokersTest` shows this part.
+**Topics that do not sync.** Unmodified brokers acknowledge before their disks have a record, unless a topic has `flush.messages=1`. The adapter now reads a topic's settings, and refuses a send unless it has that and no unclean elections.
 
-**Test.** `SettingsTest.anAcknowledgementThatACrashCouldUndoIsRefused`.
+| Option | Outcome |
+| --- | --- |
+| Fail the send's future, as Kafka does for a topic's errors | Not taken: a producer that never looks at its futures would lose every record in silence. |
+| Have the adapter change the topic | Not taken: services have no right to change settings, and the change slows the topic's other writers. |
+| Throw a refusal that names the command | Chosen. A handler's input comes again, so nothing is lost. |
+
+The check runs inside Kafka's `send`, after the topic's metadata. So a wrong password, a missing topic and `max.block.ms` behave as before.
+
+**Cost.** On Kafka's defaults a guarded service sends nothing until an operator has changed its topics, which then sync each write. A hosted Kafka that forbids the setting can only be read. One request a topic each minute, and so a change for the worse is seen up to a minute late.
+A service that only observes is logged and not refused, since observing must change nothing. No power was cut: the claim rests on Kafka's documentation of the setting.
+
+**Tests.** `SettingsTest.anAcknowledgementThatACrashCouldUndoIsRefused`, and Kafka's `StockBrokersTest`.
