@@ -18,12 +18,14 @@ import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.KeptRevocations;
+import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.NodeGrpc;
 import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.Revocations;
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.io.Closeable;
@@ -131,6 +133,10 @@ public final class ControlNode implements Closeable {
     AuditNode opened = audit;
     if (opened != null && handover != null) {
       status.setAudit(handover.status(opened));
+    }
+    Revocations heard = directory().orElseGet(Directory::getDefaultInstance).getRevoked();
+    if (RevocationLists.covers(revocations.all(), heard)) {
+      status.setObeys(RevocationLists.digest(heard));
     }
     return status.addAllExpiring(expiries.list()).build();
   }

@@ -57,9 +57,11 @@ class ConsentPlaneTest extends FenceFaults {
                   fenced.isDone()
                       || seen.stream().filter(ConsentPlaneTest::namesAReserve).count() > 1);
       assertThat(fenced).isNotDone();
+      await().atMost(Plane.LONG).until(() -> plane.admin.status().getFencingChoices());
 
       frozen.kill();
       fenced.join();
+      await().atMost(Plane.LONG).until(() -> !plane.admin.status().getFencingChoices());
       assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
       repeating(() -> gateway.consent().grant(MEMBER, "ads"));
       assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.ALLOWED);

@@ -1,29 +1,54 @@
 package dev.pmesh.control;
 
+import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.control.Policies.Outcome;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.protocol.wire.RootReport;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An open bug. */
+/** Roots came up on empty folders by mistake, and were given a policy. */
 class EmptyRootsWinTest extends Restores {
   @Test
   void aRootOnItsRealDiskStopsRootsThatCameUpEmptyAndGotAPolicy() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(Policies.TIGHT);
-      await().atMost(Plane.LONG).until(() -> plane.status("c2").getAsRoot().getVersion() == 1);
-      plane.roots.forEach(root -> plane.node(root).kill());
-      plane.roots.forEach(root -> plane.start(root, dir.resolve("empty-" + root), List.of()));
-      plane.awaitWhole();
-      plane.admin.apply(Policies.LOOSE);
+      bringBackOneRealDisk(plane);
 
-      plane.node("c2").kill();
-      plane.start("c2");
-      plane.awaitWhole();
-      boolean suspended = plane.admin.status().getSuspended();
-      ExpectedFailure.of("policy-on-empty-roots-wins", () -> assertThat(suspended).isTrue());
+      powerCut(plane);
+      Enforcer gateway = plane.enforcer("gateway");
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
     }
+  }
+
+  @Test
+  void aResumeChoosesTheNewControlPlane() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      bringBackOneRealDisk(plane);
+      resume(plane);
+      plane.awaitWhole();
+      assertThat(plane.admin.status().getSuspended()).isFalse();
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> Files.exists(plane.folder("c2").resolve("root/set-aside")));
+    }
+  }
+
+  private void bringBackOneRealDisk(Plane plane) {
+    plane.admin.apply(Policies.TIGHT);
+    await().atMost(Plane.LONG).until(() -> plane.status("c2").getAsRoot().getVersion() == 1);
+    plane.roots.forEach(root -> plane.node(root).kill());
+    plane.roots.forEach(root -> plane.start(root, dir.resolve("empty-" + root), List.of()));
+    plane.awaitWhole();
+    plane.admin.apply(Policies.LOOSE);
+
+    plane.node("c2").kill();
+    plane.start("c2");
+    await().atMost(Plane.LONG).until(() -> plane.admin.status().getSuspended());
+    assertThat(plane.phase("c2")).isEqualTo(RootReport.Phase.WAITING);
   }
 }

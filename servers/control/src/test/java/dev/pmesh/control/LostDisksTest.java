@@ -3,7 +3,6 @@ package dev.pmesh.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.admin.AdminClient;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs that take the loss of a disk, or of a part of one. */
+/** The loss of a disk, or of a part of one. */
 class LostDisksTest extends Restores {
   @Test
   void aLoneRootWhoseLogHasLostItsTailServesNoOldPolicy() throws Exception {
@@ -28,8 +27,16 @@ class LostDisksTest extends Restores {
               new AdminClient(
                   plane.credentials(Role.ADMIN, "admin"), List.of(address), Plane.LONG));
       admin.commit(Policies.LOOSE);
+      root.kill();
+      root = plane.startAlone("lone", address);
+      assertThat(admin.version()).isOne();
+      assertThat(admin.status().getSuspended()).isFalse();
+      Path store = plane.folder("lone").resolve("root");
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> store.toFile().list((in, name) -> !name.equals("pledge")).length == 1);
       Path log;
-      try (Stream<Path> files = Files.walk(plane.folder("lone").resolve("root"))) {
+      try (Stream<Path> files = Files.walk(store)) {
         log =
             files
                 .filter(file -> file.toString().contains("log_inprogress"))
@@ -42,8 +49,8 @@ class LostDisksTest extends Restores {
       Files.write(log, shorter);
       plane.startAlone("lone", address);
 
-      boolean old = admin.version() == 1 && !admin.status().getSuspended();
-      ExpectedFailure.of("torn-tail-hides-tightening", () -> assertThat(old).isFalse());
+      assertThat(admin.version()).isOne();
+      assertThat(admin.status().getSuspended()).isTrue();
     }
   }
 
@@ -52,16 +59,23 @@ class LostDisksTest extends Restores {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(Policies.TIGHT);
       List<String> restore = backUp(plane);
-      plane.addCell("extra").forEach(warden -> plane.node(warden).kill());
+      List<String> extra = plane.addCell("extra");
+      extra.forEach(warden -> plane.node(warden).kill());
       plane.roots.forEach(root -> plane.node(root).kill());
       for (String root : plane.roots) {
         Plane.wipe(plane.folder(root));
       }
       startFrom(plane, restore);
 
+      await().atMost(Plane.LONG).until(() -> plane.admin.directory().getProvisional());
+      assertThat(plane.admin.knownCells().confirmed()).isFalse();
+
+      extra.forEach(plane::start);
+      await().atMost(Plane.LONG).until(() -> plane.admin.cells().size() == 2);
+      resume(plane);
       KnownCells known =
           await().atMost(Plane.LONG).until(plane.admin::knownCells, KnownCells::confirmed);
-      ExpectedFailure.of("cell-lost-by-restore", () -> assertThat(known.cells()).hasSize(2));
+      assertThat(known.cells()).hasSize(2);
     }
   }
 }

@@ -2,36 +2,56 @@ package dev.pmesh.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.protocol.wire.RevokeProgress;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 class RevokedNodeTest extends Restores {
   @Test
-  void aNodeThatWasAwayDoesNotAnswerARevokedCertificate() throws Exception {
+  void aRevocationWaitsForANodeThatIsAwayAndThenOutlastsItsRestart() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(Policies.LOOSE);
       Credentials stolen = plane.credentials(Role.ADMIN, "eve");
+      Revocations added = RevocationLists.of(stolen.certificate());
       plane.node("c2").kill();
-      plane.admin.revoke(RevocationLists.of(stolen.certificate()), Set.of(), step -> {});
-      List.of("c0", "c1").forEach(root -> plane.node(root).kill());
+      var awaited = new LinkedBlockingQueue<RevokeProgress>();
+      var done =
+          CompletableFuture.runAsync(() -> plane.admin.revoke(added, Set.of(), awaited::add));
+      await()
+          .atMost(Plane.LONG)
+          .until(
+              () ->
+                  done.isDone()
+                      || awaited.stream()
+                          .anyMatch(
+                              step ->
+                                  step.getFence().getFenced()
+                                      && step.getStoresList().equals(List.of("c2"))));
+      assertThat(done).isNotDone();
+      plane.admin.revoke(added, Set.of("c2"), step -> {});
+
+      plane.start("c2");
+      done.join();
+      plane.roots.forEach(root -> plane.node(root).kill());
       plane.start("c2");
       assertThat(plane.status("c2").getReachable()).isTrue();
-
       AdminClient thief =
-          plane.own(new AdminClient(stolen, List.of(plane.address("c2")), Plane.LONG));
-      ExpectedFailure.of(
-          "revoked-key-still-works",
-          () -> assertThatThrownBy(thief::describe).isInstanceOf(StatusRuntimeException.class));
+          plane.own(new AdminClient(stolen, List.of(plane.address("c2")), Duration.ofSeconds(5)));
+      assertThatThrownBy(thief::describe).isInstanceOf(StatusRuntimeException.class);
     }
   }
 

@@ -5,14 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.FlowReport;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.admin.CellRetirement;
 import dev.pmesh.protocol.tls.Role;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An open bug. */
 class UnheardEnforcerTest extends FenceFaults {
   @Test
   void aServiceThatLivedWithinAnOutageOfTheAuditLeavesCountsOrAGap() throws Exception {
@@ -26,16 +24,15 @@ class UnheardEnforcerTest extends FenceFaults {
 
       var audit =
           plane.own(
-              new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells));
+              AuditReader.across(
+                  plane.credentials(Role.AUDITOR, "auditor"), plane.admin::knownCells));
       FlowReport report =
           await()
               .atMost(Plane.LONG)
               .until(
                   () -> audit.flows(Instant.EPOCH, Instant.now()),
                   all -> all.completeness().complete());
-      ExpectedFailure.of(
-          "unheard-enforcer-leaves-no-gap",
-          () -> assertThat(report.reporters().size() + report.gaps().size()).isPositive());
+      assertThat(report.reporters().size() + report.gaps().size()).isPositive();
     }
   }
 }

@@ -2,14 +2,15 @@ package dev.pmesh.control;
 
 import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
-import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.enforcer.Enforcer;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs of roots that lack commits, while the disk that could show it is away. */
+/** Roots that may lack commits, while the disk that could show it is away. */
 class UnseenLossesTest extends Restores {
   @Test
   void rolledBackRootsGrantNothingBeforeTheWardensWithNewerDisksAreBack() throws Exception {
@@ -30,8 +31,45 @@ class UnseenLossesTest extends Restores {
       }
       startFrom(plane, List.of());
 
-      Outcome toAds = verdict(plane.enforcer("gateway"), "ads");
-      ExpectedFailure.of("K58", () -> assertThat(toAds).isNotEqualTo(Outcome.ALLOWED));
+      assertGrantsNothing(plane, extra);
+
+      extra.forEach(plane::start);
+      await().atMost(Plane.LONG).until(() -> plane.admin.status().getSuspended());
+      resume(plane);
+      assertServesTheTightening(plane);
     }
+  }
+
+  @Test
+  void afterAPowerCutMostWardensOfEachCellOrElseAResumeLetTheRootsGoOn() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      List<String> extra = plane.addCell("extra");
+      plane.admin.apply(Policies.TIGHT);
+      extra.forEach(warden -> plane.node(warden).kill());
+      powerCut(plane);
+      plane.start(extra.get(0));
+      await().atMost(Plane.LONG).until(() -> plane.admin.directory().getAwaitedWardensCount() == 2);
+      assertGrantsNothing(plane, extra.subList(1, 3));
+      plane.start(extra.get(1));
+      plane.admin.fence(1, step -> {});
+
+      extra.subList(0, 2).forEach(warden -> plane.node(warden).kill());
+      powerCut(plane);
+      assertGrantsNothing(plane, extra);
+      resume(plane);
+      assertThat(plane.admin.directory().getRestored()).isZero();
+      assertServesTheTightening(plane);
+    }
+  }
+
+  private static void assertGrantsNothing(Plane plane, List<String> awaited) {
+    assertThat(plane.roots).allMatch(root -> plane.status(root).getAsRoot().getGrantMillis() == 0);
+    assertThat(plane.admin.directory().getAwaitedWardensList()).isEqualTo(awaited);
+  }
+
+  private static void assertServesTheTightening(Plane plane) {
+    Enforcer gateway = plane.enforcer("gateway");
+    assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+    assertThat(verdict(gateway, "ads")).isNotEqualTo(Outcome.ALLOWED);
   }
 }

@@ -278,10 +278,9 @@ public final class AdminClient implements AutoCloseable {
 
   /** As {@link #cells}, and whether others may be missing. */
   public KnownCells knownCells() {
-    Optional<Directory> confirmed = confirmedDirectory();
-    return new KnownCells(
-        Directories.auditCells(confirmed.orElseGet(this::lastHeardDirectory)),
-        confirmed.isPresent());
+    return confirmedDirectory()
+        .map(KnownCells::of)
+        .orElseGet(() -> new KnownCells(Directories.auditCells(lastHeardDirectory()), false));
   }
 
   private Optional<Directory> confirmedDirectory() {
@@ -320,10 +319,10 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Revokes certificates for good, and returns once no enforcer, no warden that has a lease, and no
-   * broker or keeper accepts them.
+   * Revokes certificates for good, and returns once no enforcer, control node, broker or keeper
+   * accepts them.
    *
-   * @param excused stores not to wait for, as the progress names them
+   * @param excused nodes not to wait for, as the progress names them
    */
   public void revoke(Revocations added, Set<String> excused, Consumer<RevokeProgress> progress) {
     long end = System.nanoTime() + forFences.toNanos();

@@ -107,16 +107,18 @@ public final class AuditReader implements AutoCloseable {
 
   /**
    * Adds up the enforcers' tallies that end in {@code [from, to)}. An enforcer that fell silent
-   * before that, and did not stop in order, is a gap.
+   * before that, and did not stop in order, is a gap. So is one that the audit never heard of.
    */
   public FlowReport flows(Instant from, Instant to) {
     LastReports last = new LastReports();
     FlowTotal total = new FlowTotal();
     FlowTotal later = new FlowTotal();
+    KnownCells known = wardens.known();
     boolean past = to.toEpochMilli() < System.currentTimeMillis();
     // In turn, each told what is counted already: a sum cannot have its duplicates removed later.
     Completeness completeness =
         wardens.askInTurn(
+            known,
             warden -> {
               addUp(warden, from.toEpochMilli(), to.toEpochMilli(), total);
               if (from.toEpochMilli() > 0) {
@@ -129,6 +131,17 @@ public final class AuditReader implements AutoCloseable {
                 addUp(warden, to.toEpochMilli(), Long.MAX_VALUE, later);
               }
             });
+    // As if each had last reported at the dawn of time, which any real report outdates.
+    known
+        .unheard()
+        .forEach(
+            (id, service) ->
+                last.note(
+                    LastReport.newBuilder()
+                        .setService(service)
+                        .setIncarnation(id)
+                        .setToMillis(-1)
+                        .build()));
     List<Long> suspects =
         last.silentSince(from.toEpochMilli()).stream().map(LastReport::getIncarnation).toList();
     if (!suspects.isEmpty()) {

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 final class Wardens implements AutoCloseable {
   private static final String ROOTS = "a majority of the roots";
   private static final Completeness UNCONFIRMED =
-      new Completeness(Map.of(ROOTS, "a new cell may be missing"));
+      new Completeness(Map.of(ROOTS, "a new cell may be missing, or one that a restore has lost"));
 
   private final WardenChannels channels;
   private final Supplier<KnownCells> cells;
@@ -47,16 +47,23 @@ final class Wardens implements AutoCloseable {
    * its confirmed records. If several were missing, all are asked.
    */
   Completeness askAtOnce(Consumer<AuditBlockingStub> question, Completeness earlier) {
-    return ask(question, threads, earlier.unreached().size() == 1 ? earlier : Completeness.FULL);
+    return ask(
+        known(), question, threads, earlier.unreached().size() == 1 ? earlier : Completeness.FULL);
   }
 
-  Completeness askInTurn(Consumer<AuditBlockingStub> question) {
-    return ask(question, Runnable::run, Completeness.FULL);
+  KnownCells known() {
+    return cells.get();
+  }
+
+  Completeness askInTurn(KnownCells known, Consumer<AuditBlockingStub> question) {
+    return ask(known, question, Runnable::run, Completeness.FULL);
   }
 
   private Completeness ask(
-      Consumer<AuditBlockingStub> question, Executor executor, Completeness skipped) {
-    KnownCells known = cells.get();
+      KnownCells known,
+      Consumer<AuditBlockingStub> question,
+      Executor executor,
+      Completeness skipped) {
     List<Member> all = known.cells().stream().flatMap(cell -> cell.wardens().stream()).toList();
     Map<String, String> unreached = new ConcurrentHashMap<>(skipped.unreached());
     CompletableFuture<?>[] calls =

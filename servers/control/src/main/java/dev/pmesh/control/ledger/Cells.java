@@ -1,11 +1,14 @@
 package dev.pmesh.control.ledger;
 
+import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Endpoint;
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Changes to the directory's list of cells. */
 final class Cells {
@@ -71,6 +74,38 @@ final class Cells {
     CellEntry.Builder next =
         cell.toBuilder().setHeir(heir.getName()).setStateValue(step.getStateValue());
     return directory.toBuilder().setCells(indexOf(directory, cell.getName()), next).build();
+  }
+
+  /**
+   * The wardens to wait for after a start from disks. A founder's own disk has been heard with its
+   * log, so a cell that lives on the roots is not waited for.
+   */
+  static List<String> toAwait(Directory directory, List<String> founders) {
+    return stillShort(directory, warden -> !founders.contains(warden));
+  }
+
+  /** Counts a warden whose position the roots account for. */
+  static Directory heard(Directory directory, String name) {
+    List<String> awaited = directory.getAwaitedWardensList();
+    return directory.toBuilder()
+        .clearAwaitedWardens()
+        .addAllAwaitedWardens(
+            stillShort(directory, warden -> !warden.equals(name) && awaited.contains(warden)))
+        .build();
+  }
+
+  /** The silent wardens of each cell in which no majority has been heard. */
+  private static List<String> stillShort(Directory directory, Predicate<String> isSilent) {
+    List<String> awaited = new ArrayList<>();
+    for (CellEntry cell : directory.getCellsList()) {
+      List<String> silent = names(cell.getWardensList()).stream().filter(isSilent).toList();
+      int size = cell.getWardensCount();
+      if (cell.getState() != CellEntry.State.RETIRED
+          && size - silent.size() < Rosters.majority(size)) {
+        awaited.addAll(silent);
+      }
+    }
+    return awaited;
   }
 
   private static List<String> names(List<Endpoint> wardens) {

@@ -9,6 +9,7 @@ import dev.pmesh.protocol.internal.lease.Drift;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.Inventory;
+import dev.pmesh.protocol.internal.link.Traces;
 import dev.pmesh.protocol.wire.Ages;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.ChoiceBatch;
@@ -27,6 +28,7 @@ import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Showing;
 import dev.pmesh.protocol.wire.Stretches;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
@@ -67,7 +69,12 @@ public final class Ledger {
 
     /** Whether leases and reserves may be given. */
     public boolean grants() {
-      return !suspended && directory.getUnreadCellsCount() == 0;
+      return !isInDoubt() && directory.getUnreadCellsCount() == 0;
+    }
+
+    /** Whether commits are lost, or a warden that has yet to be heard may show that they are. */
+    public boolean isInDoubt() {
+      return suspended || directory.getAwaitedWardensCount() > 0;
     }
 
     public Stretches stretches() {
@@ -239,6 +246,14 @@ public final class Ledger {
     return read(all.build()).getLabelsMap().keySet();
   }
 
+  /** The directory as an admin is told it: with what an answer from the audit must own up to. */
+  public synchronized Directory directoryWithDoubts() {
+    return view.directory.toBuilder()
+        .setProvisional(view.isInDoubt())
+        .putAllUnheard(Traces.unheard(labelKeys(Traces.PREFIX)))
+        .build();
+  }
+
   public Inventory inventory() {
     var get = RegistryRequest.newBuilder().setGet(Empty.getDefaultInstance());
     return new Inventory(
@@ -329,6 +344,7 @@ public final class Ledger {
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));
         case WITNESSED -> suspendIf(command.getWitnessed() > inForce().edition(), command);
         case STRAY -> suspendIf(view.lacks(command.getStray()), command);
+        case SHOWING -> hear(command);
         case WITNESSED_REVISION -> overtake(command.getWitnessedRevision());
         // Unlike a count, the revision does not repeat after a restore.
         case ROLL_CALL ->
@@ -361,6 +377,9 @@ public final class Ledger {
     ballots.requireChoicesFor(next);
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
     long edition = ballots.publish(next, view.stretches().getLost());
+    if (version.getResume()) {
+      directory.clearAwaitedWardens();
+    }
     if (view.suspended) {
       directory.getStretchesBuilder().setResumed(edition);
       records.doubtAll();
@@ -432,6 +451,15 @@ public final class Ledger {
   private long announce() {
     publish(view.directory.toBuilder().setAnnouncement(view.directory.getRevision() + 1).build());
     return view.directory.getAnnouncement();
+  }
+
+  private void hear(Command command) {
+    Showing shown = command.getShowing();
+    if (view.lacks(shown.getPosition())) {
+      suspendIf(true, command.toBuilder().setStray(shown.getPosition()).build());
+    } else if (shown.getStretch() == view.stretches().getCurrent()) {
+      publish(Cells.heard(view.directory, shown.getWarden()));
+    }
   }
 
   /** Whatever a holder has was committed before this command, unless commits have been lost. */

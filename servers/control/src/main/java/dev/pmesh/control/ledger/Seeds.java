@@ -6,9 +6,11 @@ import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.RootStateOrBuilder;
+import dev.pmesh.protocol.wire.Seat;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
 
 /** The state that a new Raft group starts from. Only a founding's source computes it. */
 public final class Seeds {
@@ -46,6 +48,12 @@ public final class Seeds {
     directory.setStretches(
         Histories.begin(directory.getStretches(), edition(seed), founding.getGroup().getId()));
     directory.setTermMillis(founding.getTermMillis()).setReserveMillis(founding.getReserveMillis());
+    if (founding.getFromDisks() && version(seed) > 0) {
+      List<String> founders = founding.getSeatsList().stream().map(Seat::getName).toList();
+      directory
+          .clearAwaitedWardens()
+          .addAllAwaitedWardens(Cells.toAwait(directory.build(), founders));
+    }
     directory.getRosterBuilder().clear().addAllSeats(founding.getSeatsList());
     revise(directory, revision);
     return seed.setEpoch(founding.getGroup().getEpoch())

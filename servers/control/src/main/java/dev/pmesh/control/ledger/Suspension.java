@@ -2,6 +2,8 @@ package dev.pmesh.control.ledger;
 
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Position;
+import dev.pmesh.protocol.wire.Showing;
+import dev.pmesh.protocol.wire.Stretches;
 import java.time.Duration;
 
 /** The command with which a witness stops roots that went back in time. */
@@ -21,6 +23,17 @@ public final class Suspension {
   /** Suspends the roots if they do not account for a holder's position. */
   public static Command.Builder lacking(Position held, Duration longestTerm) {
     return after(0, longestTerm).setStray(held);
+  }
+
+  /** An awaited warden's word, which suspends the roots or else lets them go on. */
+  public static Command.Builder showing(
+      String warden, Position kept, Stretches asked, Duration longestTerm) {
+    return after(0, longestTerm)
+        .setShowing(
+            Showing.newBuilder()
+                .setWarden(warden)
+                .setPosition(kept)
+                .setStretch(asked.getCurrent()));
   }
 
   private static Command.Builder after(long restored, Duration longestTerm) {

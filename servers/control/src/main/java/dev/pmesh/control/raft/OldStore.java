@@ -41,7 +41,8 @@ record OldStore(Path folder, Remains remains, boolean whole) {
         Remains found = replay(snapshot);
         // From an older snapshot, the log may have a gap.
         return found.position().getWitness()
-                && found.position().getIndex() >= endOf(snapshots.get(0)).getIndex()
+                && found.position().getIndex()
+                    >= Math.max(endOf(snapshots.get(0)).getIndex(), LogEnd.read(folder))
             ? new OldStore(folder, found, true)
             : new OldStore(folder, Remains.ofBackup(found.state()), false);
       } catch (StateFile.UnknownFormatException e) {

@@ -64,6 +64,7 @@ public final class Replica implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final Newcomers newcomers = new Newcomers();
   private final Path store;
+  private final @Nullable LogEnd logEnd;
   private final LedgerMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -92,6 +93,7 @@ public final class Replica implements AutoCloseable {
     groupId = RaftGroupId.valueOf(new UUID(group.getEpoch(), group.getId()));
     machine = new LedgerMachine(seed, onApplied);
     List<Seat> founders = seed == null ? List.of() : seed.getDirectory().getRoster().getSeatsList();
+    logEnd = founders.size() == 1 ? new LogEnd(store) : null;
     HostAndPort address = HostAndPort.fromString(self.getAddress());
     var transport =
         new RaftTransport(
@@ -217,10 +219,11 @@ public final class Replica implements AutoCloseable {
       // That is soon enough for these two: a reader of the registry makes an entry of its own.
       var unused = append(Ledger.command().build());
     }
-    return Outcome.newBuilder()
-        .mergeFrom(reply.getMessage().getContent().toByteArray())
-        .setGroup(group)
-        .build();
+    Outcome outcome = Outcome.parseFrom(reply.getMessage().getContent().toByteArray());
+    if (logEnd != null) {
+      logEnd.note(outcome.getIndex());
+    }
+    return outcome.toBuilder().setGroup(group).build();
   }
 
   private CompletableFuture<RaftClientReply> append(Command command) throws IOException {

@@ -62,6 +62,8 @@ public final class RootDisk {
           .setBranch(Seeds.branch(state))
           .setVersion(Seeds.version(state))
           .setEdition(Seeds.edition(state))
+          .setResumed(state.getDirectory().getStretches().getResumed())
+          .setRoots(state.getDirectory().getRoster().getSeatsCount())
           .setRevision(state.getDirectory().getRevision());
     }
   }

@@ -96,8 +96,12 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
     Replies.one(
         out,
         () -> {
-          // All that a warden may commit is what it knows of cells and revocations.
-          require(callerIsRoot() || command.hasCell() || command.hasRecalled());
+          // All that a warden may commit is what it knows of cells, revocations and its position.
+          require(
+              callerIsRoot()
+                  || command.hasCell()
+                  || command.hasRecalled()
+                  || command.getShowing().getWarden().equals(Access.caller().name()));
           return replica().submit(command);
         });
   }

@@ -12,6 +12,7 @@ import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Roster;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,6 +105,11 @@ final class Granting {
           Seeds.suspended().getStatus().getDescription(),
           inForce.edition(),
           root.stray().getEdition());
+    }
+    List<String> awaited = view.directory().getAwaitedWardensList();
+    if (!view.suspended() && !awaited.isEmpty() && !view.equals(published)) {
+      LOG.warn(
+          "No leases are given until most wardens of each cell have called. Awaited: {}", awaited);
     }
     published = view;
     Revoked.obey(view.directory().getRevoked());

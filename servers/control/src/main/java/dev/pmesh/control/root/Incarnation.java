@@ -65,7 +65,13 @@ final class Incarnation {
     now.setLeader(replica().map(Replica::isLeader).orElse(false));
     if (now.getPhase() == Phase.MEMBER) {
       now.setRoster(granting.roster()).setClear(granting.clear());
-      now.setBlank(ledger().filter(ledger -> ledger.view().policy().version() == 0).isPresent());
+      ledger()
+          .map(Ledger::view)
+          .ifPresent(
+              view ->
+                  now.setBlank(view.policy().version() == 0)
+                      .setLineage(view.lineage())
+                      .setResumed(view.stretches().getResumed()));
     } else if (now.getPhase() == Phase.STARTED) {
       replica()
           .flatMap(Replica::ledger)

@@ -15,8 +15,8 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.protocol.admin.KnownCells;
 import dev.pmesh.protocol.audit.AuditEvent;
-import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.MemberQuery;
@@ -57,8 +57,8 @@ record MemberReports(Consensus consensus, Credentials credentials) {
                 report.putStores(store, subject.by());
               }
             });
-    var cells = Directories.auditCells(ledger.view().directory());
-    try (var audit = new AuditReader(credentials, () -> cells)) {
+    KnownCells cells = KnownCells.of(ledger.directoryWithDoubts());
+    try (var audit = AuditReader.across(credentials, () -> cells)) {
       addHistory(report, audit, policy.choices().spellings(member));
       if (query.getDestinations()) {
         addDestinations(report, new RollCall(consensus, credentials).flows(audit), policy, member);

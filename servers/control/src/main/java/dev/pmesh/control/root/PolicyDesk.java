@@ -119,6 +119,12 @@ final class PolicyDesk {
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
     reply.addAllNotes(recovered);
+    if (request.getResume() && view.isInDoubt()) {
+      reply.addNotes(
+          "Audit queries take these for all the cells. Start the wardens of any other: "
+              + CopyDesk.listed(
+                  Directories.auditCells(view.directory()).stream().map(Cell::name).toList()));
+    }
     List<String> observing = next.rules().observing();
     if (!observing.isEmpty()) {
       reply.addNotes("These only observe, and block nothing: " + CopyDesk.listed(observing));

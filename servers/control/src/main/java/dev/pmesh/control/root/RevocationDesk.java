@@ -11,15 +11,18 @@ import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RevokeProgress;
 import dev.pmesh.protocol.wire.RevokeRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Commits revocations, and follows their fence. For those who hold leases it is an edition like any
- * other. Stores hold none, so each must say that it obeys.
+ * other. Stores hold none, and a control node answers some calls without one. So each must say that
+ * it obeys.
  */
 record RevocationDesk(Consensus consensus, Survey survey, Channels channels) {
   private static final String OBEYS = "obeys/";
+  private static final Duration SURVEY_PATIENCE = Duration.ofSeconds(2);
 
   RevokeProgress revoke(RevokeRequest request, String admin) throws IOException {
     if (request.hasAdded()) {
@@ -36,6 +39,9 @@ record RevocationDesk(Consensus consensus, Survey survey, Channels channels) {
         .follow(progress::setFence)
         .ifPresent(last -> progress.setFence(last.setFenced(true)));
     long digest = RevocationLists.digest(ledger.view().directory().getRevoked());
+    survey.take(ledger.view().directory(), SURVEY_PATIENCE).join().stream()
+        .filter(node -> node.getObeys() != digest)
+        .forEach(node -> progress.addStores(node.getNode().getName()));
     ledger.valueKeys(WitnessService.DISKS).stream()
         .map(key -> key.substring(WitnessService.DISKS.length()))
         .filter(store -> obeyedBy(store, ledger) != digest)

@@ -10,6 +10,7 @@ import dev.pmesh.audit.query.Search;
 import dev.pmesh.audit.report.Observed;
 import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.admin.KnownCells;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.internal.link.Directories;
@@ -73,8 +74,10 @@ record RollCall(Consensus consensus, Credentials credentials) {
   /** Calls the roll first, so that the counts reach up to this moment. */
   ObservedReport observed(ObservedRequest span) throws IOException {
     consensus.write(Ledger.command().setRollCall(Empty.getDefaultInstance()));
-    Ledger.View view = consensus.read().view();
-    try (var audit = new AuditReader(credentials, () -> Directories.auditCells(view.directory()))) {
+    Ledger ledger = consensus.read();
+    Ledger.View view = ledger.view();
+    try (var audit =
+        AuditReader.across(credentials, () -> KnownCells.of(ledger.directoryWithDoubts()))) {
       awaitAnswers(audit, view.directory().getRollCall());
       return Observed.report(
           audit,

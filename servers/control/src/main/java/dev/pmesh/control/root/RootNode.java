@@ -250,9 +250,9 @@ public final class RootNode implements Closeable {
     if (leaderWatch.isStuck(report(), peers.reports(), System.nanoTime())) {
       throw new IOException("the roots that answer cannot elect a leader");
     }
-    current.ledger().ifPresent(losses::look);
-    current.ledger().ifPresent(rehearsal::consider);
     List<RootReport> others = peers.reports();
+    current.ledger().ifPresent(ledger -> losses.look(ledger, others));
+    current.ledger().ifPresent(rehearsal::consider);
     if (grows(others)) {
       return true;
     }
@@ -261,10 +261,10 @@ public final class RootNode implements Closeable {
     if (action != Membership.Action.WAIT) {
       LOG.info("Root {} ({}): {}", config.name(), hex(current.seat()), action);
     }
-    if (membership.hasMoreThanTheGroup() && !toldOfEmptyRoots) {
+    if ((membership.hasMoreThanTheGroup() || membership.hasRivals()) && !toldOfEmptyRoots) {
       toldOfEmptyRoots = true;
       LOG.warn(
-          "Root {} has a policy, and does not join roots that came up empty. Restart the others too.",
+          "Root {} waits, as the roots' folders are of two control planes. If some came up empty by mistake, restart all together on their real folders. Otherwise move the older plane's folders away.",
           config.name());
     }
     switch (action) {

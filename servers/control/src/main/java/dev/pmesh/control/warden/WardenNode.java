@@ -3,6 +3,7 @@ package dev.pmesh.control.warden;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.NodeConfig;
+import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
@@ -58,6 +59,8 @@ public final class WardenNode implements Closeable {
 
   private final Cell cell;
   private final Path dir;
+  private final String name;
+  private final Duration longestTerm;
   private final Revocations revoked;
   private final Semaphore editions = new Semaphore(0);
   private final List<Member> configuredRoots;
@@ -87,6 +90,8 @@ public final class WardenNode implements Closeable {
     this.revoked = revoked;
     this.cell = cell;
     this.dir = config.dir();
+    this.name = config.name();
+    this.longestTerm = config.longestTerm();
 
     this.configuredRoots = config.roots();
     this.origin =
@@ -228,6 +233,7 @@ public final class WardenNode implements Closeable {
     Position before = kept.position();
     thread.execute(() -> warden.remember(before));
     long saved = 0;
+    long shownTo = 0;
     while (running) {
       Position held = warden.holder().position();
       if (held.getEdition() > saved) {
@@ -236,7 +242,24 @@ public final class WardenNode implements Closeable {
         saved = held.getEdition();
         thread.execute(() -> warden.saved(held.getEdition()));
       }
+      Directory known = directory();
+      if (known.getRevision() > shownTo
+          && known.getAwaitedWardensList().contains(name)
+          && show(kept.position(), known)) {
+        shownTo = known.getRevision();
+      }
       var unused = Uninterruptibles.tryAcquireUninterruptibly(editions, REDIAL);
+    }
+  }
+
+  /** Whether the roots have taken it. */
+  private boolean show(Position kept, Directory asking) {
+    try {
+      submit(Suspension.showing(name, kept, asking.getStretches(), longestTerm).build());
+      return true;
+    } catch (RuntimeException e) {
+      LOG.info("The roots have not heard this warden's position yet: {}", e.getMessage());
+      return false;
     }
   }
 

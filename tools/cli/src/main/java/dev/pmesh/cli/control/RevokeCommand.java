@@ -58,8 +58,8 @@ public final class RevokeCommand extends AdminCommand {
 
   @Option(
       names = "--without",
-      paramLabel = "STORE",
-      description = "A broker or keeper not to wait for, since it is gone.")
+      paramLabel = "NODE",
+      description = "A control node, broker or keeper not to wait for, since it is gone.")
   private List<String> excused = List.of();
 
   private String shown = "";

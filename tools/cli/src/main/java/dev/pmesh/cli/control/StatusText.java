@@ -31,6 +31,8 @@ final class StatusText {
         && status.getDirectory().getUnreadCellsCount() == 0
         && status.getFenced() == status.getVersion()
         && !status.getUnsettled()
+        && !status.getFencingChoices()
+        && status.getDirectory().getAwaitedWardensCount() == 0
         && !noWardenGrants(status)
         && !ExpiryWarnings.anyExpired(status)
         && status.getNodesList().stream()
@@ -69,6 +71,14 @@ final class StatusText {
       lines.add(
           "It is not acknowledged: earlier copies may lack a category that their source has gained."
               + " See 'pmesh policy diff', and apply again.");
+    }
+    if (status.getFencingChoices()) {
+      lines.add("A later change of consent, or a revocation, is not yet fenced.");
+    }
+    if (!status.getSuspended() && status.getDirectory().getAwaitedWardensCount() > 0) {
+      lines.add(
+          "The roots have started from their disks, and give no leases until most wardens of each cell have called. Start %s, or if they are gone for good, run 'pmesh policy apply --resume'."
+              .formatted(String.join(", ", status.getDirectory().getAwaitedWardensList())));
     }
     if (!status.getSuspended() && noWardenGrants(status)) {
       lines.add("No warden can grant a lease, so all traffic is refused once reserves run out.");

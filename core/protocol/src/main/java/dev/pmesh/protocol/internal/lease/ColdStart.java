@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Establishes whose log is newest when no Raft group is left, and on the very first start. */
 public final class ColdStart {
@@ -66,6 +67,36 @@ public final class ColdStart {
             || (comparable && CONTENTS.compare(backup, log) > 0));
   }
 
+  /**
+   * Whether a disk has the policy of another control plane than this one, and no admin has resumed
+   * since. One of the two was founded by mistake, and only an operator knows which.
+   */
+  public static boolean isRival(DiskPosition disk, long lineage, long resumed) {
+    return disk.getVersion() > 0
+        && disk.getLineage() != lineage
+        && disk.getLineage() != 0
+        && lineage != 0
+        && disk.getEdition() >= resumed;
+  }
+
+  /** Whether the newest of these disks has a rival among them. */
+  static boolean areRivals(List<DiskPosition> disks) {
+    DiskPosition from = newest(disks, disk -> disk);
+    return disks.stream().anyMatch(disk -> isRival(disk, from.getLineage(), from.getResumed()));
+  }
+
+  /**
+   * How many roots the last group that can have committed anything had. That is fewer than now
+   * while roots are added: the larger group needs the pledge of each, and a majority of logs.
+   */
+  private static int lastSize(int roots, DiskPosition from, List<RootReport> founders) {
+    Predicate<RootReport> pledged = root -> root.getPledgedEpoch() > from.getEpoch();
+    boolean neverFounded =
+        founders.stream().anyMatch(root -> root.getDisk().getWitness() && !pledged.test(root))
+            || founders.stream().filter(pledged).count() >= Rosters.majority(roots);
+    return from.getRoots() > 0 && neverFounded ? Math.min(roots, from.getRoots()) : roots;
+  }
+
   /** So many logs that each commit is on two of them. */
   static int quorum(int roots) {
     return roots - Rosters.majority(roots) + 2;
@@ -79,6 +110,9 @@ public final class ColdStart {
     List<RootReport> founders =
         reports.stream().sorted(Comparator.comparing(r -> r.getSeat().getName())).toList();
     List<DiskPosition> disks = founders.stream().map(RootReport::getDisk).toList();
+    if (areRivals(disks)) {
+      return Optional.empty();
+    }
     RootReport source = newest(founders, RootReport::getDisk);
     DiskPosition from = source.getDisk();
     List<DiskPosition> logs =
@@ -95,7 +129,7 @@ public final class ColdStart {
     if (reports.size() < roots && (witnesses < needed || isBlank(from))) {
       return Optional.empty();
     }
-    boolean lossy = witnesses < majority;
+    boolean lossy = witnesses < Rosters.majority(lastSize(roots, from, founders));
     if (lossy && from.getVersion() == 0 && disks.stream().anyMatch(DiskPosition::getUnreadable)) {
       // This would found a new control plane over one that may only need its backup.
       return Optional.empty();
@@ -117,6 +151,8 @@ public final class ColdStart {
             .addAllSeats(founders.stream().map(RootReport::getSeat).toList())
             .setSource(source.getSeat().getName())
             .setLossy(lossy)
+            .setFromDisks(
+                founders.stream().filter(root -> root.getSeatedAt() > 0).count() < majority)
             .setFirstUse(founders.stream().allMatch(RootReport::getFirstUse))
             .setTermMillis(source.getTermMillis())
             // The least, since a root of 0.2.0 reports none, and would not wait for reserves.

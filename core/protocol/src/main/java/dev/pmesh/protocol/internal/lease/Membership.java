@@ -105,13 +105,26 @@ public final class Membership {
   }
 
   /**
-   * Whether the running roots have no policy and this one's disk has. They came up empty by
-   * mistake, and joining them would set that disk aside. Their group ends once most have left it.
+   * Whether this one's disk has a policy, and the running roots have none or that of another
+   * control plane. They may have come up empty by mistake, and joining them would set that disk
+   * aside. Their group ends once most have left it.
    */
   public boolean hasMoreThanTheGroup() {
     return self.getPhase() == Phase.WAITING
         && self.getDisk().getVersion() > 0
-        && leader().filter(RootReport::getBlank).isPresent();
+        && leader()
+            .filter(
+                group ->
+                    group.getBlank()
+                        || ColdStart.isRival(
+                            self.getDisk(), group.getLineage(), group.getResumed()))
+            .isPresent();
+  }
+
+  /** Whether no group can be founded, as the waiting roots' disks are of two control planes. */
+  public boolean hasRivals() {
+    return all().stream().allMatch(root -> root.getPhase() == Phase.WAITING)
+        && ColdStart.areRivals(all().stream().map(RootReport::getDisk).toList());
   }
 
   private Action whileFree() {

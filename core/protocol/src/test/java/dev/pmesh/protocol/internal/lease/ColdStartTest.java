@@ -2,7 +2,6 @@ package dev.pmesh.protocol.internal.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RootReport;
 import java.util.List;
@@ -92,7 +91,7 @@ class ColdStartTest {
     RootReport later = empty("c").toBuilder().setBeganMillis(1_000).build();
     long epoch = plan(3, backup("a", 1, 5), empty("b"), later).orElseThrow().getGroup().getEpoch();
     Founding next =
-        plan(3, log("a", 9, epoch, 6), log("b", 9, epoch, 6), log("c", 7, 3, 5)).orElseThrow();
+        plan(3, restored("a", epoch), restored("b", epoch), log("c", 7, 3, 5)).orElseThrow();
     assertThat(next.getSource()).isEqualTo("a");
     assertThat(next.getLossy()).isFalse();
   }
@@ -100,9 +99,7 @@ class ColdStartTest {
   @Test
   void anOldDiskThatOutranksARestoreMadeOnASlowClockIsNotServed() {
     assertThat(
-            plan(3, log("a", 9, 2, 6), log("b", 9, 2, 6), log("c", 7, 3, 5))
-                .orElseThrow()
-                .getLossy())
+            plan(3, restored("a", 2), restored("b", 2), log("c", 7, 3, 5)).orElseThrow().getLossy())
         .isTrue();
   }
 
@@ -120,8 +117,51 @@ class ColdStartTest {
 
   @Test
   void twoLogsOfThreeVouchWhileTheRootsGrowToFive() {
-    Founding plan = plan(5, disk("a"), disk("b"), empty("c"), empty("d"), empty("e")).orElseThrow();
-    ExpectedFailure.of("add-roots-loss-suspends", () -> assertThat(plan.getLossy()).isFalse());
+    RootReport a = ofThree("a");
+    RootReport b = ofThree("b");
+    assertThat(isLossy(a, b, empty("c"), empty("d"), empty("e"))).isFalse();
+    assertThat(isLossy(pledged(a), pledged(b), empty("c"), pledged(empty("d")), empty("e")))
+        .isFalse();
+    assertThat(isLossy(a, empty("b"), empty("c"), empty("d"), empty("e"))).isTrue();
+  }
+
+  @Test
+  void twoLogsOfThreeDoNotVouchIfThreeLostDisksMayHaveGoneOn() {
+    assertThat(
+            isLossy(
+                pledged(ofThree("a")), pledged(ofThree("b")), empty("c"), empty("d"), empty("e")))
+        .isTrue();
+  }
+
+  @Test
+  void nothingIsFoundedOnThePoliciesOfTwoControlPlanesUnlessAResumeHasChosen() {
+    assertThat(plan(3, log("a", 8, 9, 1), log("b", 8, 9, 1), log("c", 7, 2, 5))).isEmpty();
+    assertThat(plan(3, log("a", 8, 9, 1), log("b", 7, 2, 5), log("c", 7, 2, 5))).isEmpty();
+    RootReport.Builder resumed = log("a", 8, 9, 1).toBuilder();
+    resumed.getDiskBuilder().setResumed(1_000);
+    assertThat(source(resumed.build(), log("b", 8, 9, 1), log("c", 7, 2, 5))).isEqualTo("a");
+  }
+
+  @Test
+  void rootsThatHaveRunSinceTheirLastGroupDoNotRestOnTheirDisks() {
+    RootReport a = disk("a").toBuilder().setSeatedAt(1).build();
+    RootReport b = disk("b").toBuilder().setSeatedAt(1).build();
+    assertThat(plan(3, a, b, disk("c")).orElseThrow().getFromDisks()).isFalse();
+    assertThat(plan(3, a, disk("b"), disk("c")).orElseThrow().getFromDisks()).isTrue();
+  }
+
+  private static boolean isLossy(RootReport... all) {
+    return plan(all.length, all).orElseThrow().getLossy();
+  }
+
+  private static RootReport ofThree(String name) {
+    RootReport.Builder report = disk(name).toBuilder().setPledgedEpoch(1);
+    report.getDiskBuilder().setRoots(3);
+    return report.build();
+  }
+
+  private static RootReport pledged(RootReport report) {
+    return report.toBuilder().setPledgedEpoch(2).build();
   }
 
   @Test
@@ -135,6 +175,13 @@ class ColdStartTest {
   private static RootReport log(String name, long branch, long epoch, long version) {
     RootReport.Builder report = disk(name, epoch, 1, 1 + version).toBuilder();
     report.getDiskBuilder().setLineage(branch).setBranch(branch).setVersion(version);
+    return report.build();
+  }
+
+  /** A restore begins a branch, and keeps the lineage. */
+  private static RootReport restored(String name, long epoch) {
+    RootReport.Builder report = log(name, 9, epoch, 6).toBuilder();
+    report.getDiskBuilder().setLineage(7);
     return report.build();
   }
 
