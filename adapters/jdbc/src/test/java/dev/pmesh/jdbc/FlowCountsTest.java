@@ -214,9 +214,7 @@ class FlowCountsTest extends OnDatabase {
   void aBlockIsFoundByEachForbiddenTableThatItRead() throws SQLException {
     site.write("INSERT INTO notes (id, body) VALUES (1, 'sikh')", "religion");
     assertBlocked(() -> site.ask("ads", "SELECT faith, body FROM members JOIN notes USING (id)"));
-    var sources = site.mesh.audit().stream().map(event -> event.source()).toList();
-    assertThat(sources).contains("members");
-    ExpectedFailure.of("why-names-wrong-table", () -> assertThat(sources).contains("notes"));
+    assertThat(site.mesh.audit()).singleElement().matches(block -> block.isFrom("members") && block.isFrom("notes") && !block.isFrom("note"));
   }
 
   @Test

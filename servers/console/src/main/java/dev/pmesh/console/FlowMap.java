@@ -1,4 +1,5 @@
 package dev.pmesh.console;
+import dev.pmesh.audit.report.Misspelling;
 
 import static java.util.Comparator.comparing;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Flows as a graph that a person can read at any size of fleet: the names with most blocks and
  * traffic stand alone, and the rest are folded into one node for each kind. No count is dropped.
  */
-record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, FlowGaps coverage) {
+record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, FlowGaps coverage, @Nullable String hint) {
   /** For each kind, so that thousands of tables cannot crowd out the services. */
   private static final Map<String, Integer> ALONE = Map.of("service", 36, "topic", 8, "sink", 8);
 
@@ -69,7 +70,8 @@ record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, F
     }
     List<Edge> edges = new ArrayList<>();
     byEnds.forEach((ends, some) -> edges.add(edge(ends, some, policy)));
-    return new FlowMap(nodes, edges, report.total().refusals(), FlowGaps.of(report));
+    String hint = flows.isEmpty() ? Misspelling.among(policy, focus).orElse(null) : null;
+return new FlowMap(nodes, edges, report.total().refusals(), FlowGaps.of(report), hint);
   }
 
   /** The names of each kind, most deserving of a node first. */

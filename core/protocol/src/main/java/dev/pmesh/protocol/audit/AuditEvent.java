@@ -1,4 +1,6 @@
 package dev.pmesh.protocol.audit;
+import com.google.common.base.Splitter;
+import java.util.stream.Stream;
 
 import com.google.common.base.Strings;
 import dev.pmesh.policy.Label;
@@ -70,6 +72,12 @@ public record AuditEvent(
   /** Whether it is the observation of something that could not be traced. That has no trail. */
   public boolean isUntraced() {
     return kind == Kind.OBSERVED && trail.isEmpty();
+  }
+
+  /** Whether this is its source, one of several that are named together, or gave it a label. */
+  public boolean isFrom(String name) {
+    return Stream.concat(Stream.of(source), trail.stream().filter(entry -> !entry.label().equals(Label.PUBLIC)).map(Entry::origin))
+        .anyMatch(origin -> origin.equals(name) || Splitter.on(" + ").splitToList(origin).contains(name));
   }
 
   /** The names of what a waiver is for. Other records, and the first waivers, have only a label. */

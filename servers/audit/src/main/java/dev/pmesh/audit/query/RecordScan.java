@@ -76,7 +76,7 @@ public final class RecordScan {
   private boolean matches(AuditEvent shape) {
     Label label = shape.label();
     return (!request.hasDestination() || request.getDestination().equals(shape.destination()))
-        && (!request.hasSource() || request.getSource().equals(shape.source()))
+        && (!request.hasSource() || shape.isFrom(request.getSource()))
         && (!request.hasKind() || request.getKind().equals(shape.kind().name()))
         && (coveringAny.isEmpty()
             || (label != null && coveringAny.stream().anyMatch(label::covers))

@@ -1,4 +1,6 @@
 package dev.pmesh.audit.query;
+import dev.pmesh.policy.Members;
+import dev.pmesh.protocol.internal.link.StampedChoices;
 
 import com.google.protobuf.ByteString;
 import dev.pmesh.audit.report.Categories;
@@ -36,11 +38,16 @@ public final class Search {
     return with(time, (next, value) -> next.setToMillis(value.toEpochMilli()));
   }
 
-  public Search destination(@Nullable String name) {
-    return with(name, SearchRequest.Builder::setDestination);
-  }
+  /** Takes {@code member:ID} with a member's id, or with the key that her records show. */
+public Search destination(@Nullable String name) { return with(name, (next, value) -> next.setDestination(asRecorded(value))); }
 
-  public Search source(@Nullable String name) {
+private static String asRecorded(String name) {
+  String id = name.startsWith(StampedChoices.MEMBER) ? name.substring(StampedChoices.MEMBER.length()) : "";
+  return id.matches("|0|[1-9][0-9]*") ? name : StampedChoices.destination(Members.refusalKey(id));
+}
+
+  /** From there, or with a part of its label from there. */
+public Search source(@Nullable String name) {
     return with(name, SearchRequest.Builder::setSource);
   }
 

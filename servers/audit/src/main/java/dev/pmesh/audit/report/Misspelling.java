@@ -1,4 +1,5 @@
 package dev.pmesh.audit.report;
+import dev.pmesh.protocol.internal.link.StampedChoices;
 
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rules;
@@ -26,7 +27,7 @@ public final class Misspelling {
             .flatMap(List::stream)
             .toList();
     for (String name : names) {
-      if (name != null && !known.contains(name) && !policy.destination(name).known()) {
+      if (name != null && !name.startsWith(StampedChoices.MEMBER) && !known.contains(name) && !policy.destination(name).known()) {
         return Optional.ofNullable(new UnknownNameException("name", name, known).getMessage());
       }
     }

@@ -15,7 +15,9 @@ public final class Moments {
   private static final DateTimeFormatter MILLIS =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
 
-  private Moments() {}
+  private static final Duration CLOCKS_DIFFER = Duration.ofMinutes(1);
+
+private Moments() {}
 
   /**
    * Reads an age such as {@code 90s}, {@code 15m}, {@code 6h} or {@code 30d}, a UTC date, an ISO
@@ -28,7 +30,7 @@ public final class Moments {
       if (text.matches("\\d{1,6}[smhd]")) {
         return Instant.now().minus(Duration.parse((text.endsWith("d") ? "P" : "PT") + text));
       }
-      String iso = text.replaceFirst("^(\\S+) ([\\d:.]+)( UTC)?$", "$1T$2Z");
+      String iso = text.replaceFirst("^([\\d-]+)[ T]([\\d:.]+)( UTC)?$", "$1T$2Z");
       Instant time =
           iso.contains("T")
               ? OffsetDateTime.parse(iso).toInstant()
@@ -46,10 +48,13 @@ public final class Moments {
   /**
    * Refuses a span that holds no time, since an empty answer would read as "nothing happened".
    *
-   * @throws IllegalArgumentException unless {@code since} is the earlier one, or either is null
+   * @throws IllegalArgumentException unless {@code since} is null, or before {@code until} or else now
    */
   public static void requireSpan(@Nullable Instant since, @Nullable Instant until) {
-    if (since != null && until != null && !since.isBefore(until)) {
+    if (since != null && until == null && since.isAfter(Instant.now().plus(CLOCKS_DIFFER))) {
+  throw new IllegalArgumentException("'since' (" + format(since) + ") is in the future");
+}
+if (since != null && until != null && !since.isBefore(until)) {
       throw new IllegalArgumentException(
           "'since' (" + format(since) + ") must be before 'until' (" + format(until) + ")");
     }

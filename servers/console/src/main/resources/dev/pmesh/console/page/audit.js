@@ -58,7 +58,7 @@ async function search(filter, until = filter.until) {
 }
 
 const label = (record) => [
-  record.categories ? pills(record.categories) : pill('no valid label', 'bad'),
+  record.categories ? pills(record.categories) : record.kind !== 'consent' && pill('no valid label', 'bad'),
   record.purposes && `for ${record.purposes.join(', ') || 'no purpose'}`,
 ];
 

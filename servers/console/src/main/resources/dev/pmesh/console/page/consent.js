@@ -1,7 +1,7 @@
 // One member's choices, their history, and where the member's data may be.
 
 import { get } from './api.js';
-import { $, faint, h, notice, pill, pills, reporting, show, table, time, values } from './dom.js';
+import { $, asOfNow, faint, h, notice, pill, pills, reporting, show, table, time, values } from './dom.js';
 
 const form = $('#consent-form');
 let newest = 0;
@@ -39,6 +39,7 @@ const cards = (member, { gaps, erased, standings, history, stores, destinations 
   card('Stores that name their members', ['Store', 'By'], Object.entries(stores).sort(), (entry) => entry),
   card('Destinations that may have had the data', ['Destination', 'Purposes', 'Now'], destinations,
     ({ name, purposes, allowed }) => [name, pills(purposes), verdict(allowed)]),
+  asOfNow(),
 ];
 
 form.addEventListener('submit', reporting(open));

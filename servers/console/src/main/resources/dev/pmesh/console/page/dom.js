@@ -33,6 +33,8 @@ export const time = (iso) => `${iso.slice(0, 19).replace('T', ' ')} UTC`;
 
 export const faint = (text) => h('p', { class: 'faint' }, text);
 
+export const asOfNow = () => faint(`As of ${time(new Date().toISOString())}.`);
+
 export const notice = (text) => h('p', { class: 'notice warn' }, text);
 
 export const pill = (text, tone = '') => h('span', { class: `pill ${tone}` }, text);

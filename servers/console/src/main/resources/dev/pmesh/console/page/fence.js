@@ -1,6 +1,6 @@
 // How far the newest policy has come across the fleet, and whom its fence waits for.
 
-import { $, faint, h, number, pill, show, table } from './dom.js';
+import { $, faint, h, notice, number, pill, show, table } from './dom.js';
 import { canGrant, grantsLeases } from './health.js';
 
 /** The status is polled for the header anyway, and draws this view too. */
@@ -16,13 +16,14 @@ export function draw(status) {
     grantsLeases(status) &&
       h('div', { class: 'card' },
         h('h2', {}, fenced ? `Version ${status.version} is fenced` : `Version ${status.version} is not fenced yet`),
+        status.fencingChoices && notice('A later change of consent, or a revocation, is not fenced yet.'),
         bar(all),
         faint(`${number(all.done)} of ${number(all.total)} leases hold it (an enforcer has two).
-          ${fenced ? 'No enforcer can deliver what it forbids.' : `Version ${status.fenced} is the newest that is.`}`)),
+          ${fenced ? 'No enforcer can deliver what its rules forbid.' : `Version ${status.fenced} is the newest that is.`}`)),
     lagging.length > 0 &&
       h('div', { class: 'card', id: 'waiting' },
         h('h2', {}, `Waiting for ${lagging[0].holder}${lagging.length > 1 ? ' and others' : ''}`),
-        faint(`${number(behind)} enforcer leases are behind.`),
+        behind > 0 && faint(`${number(behind)} enforcer leases are behind.`),
         table(['Holder', 'Granted by', 'May still use', 'Expires in', ''], lagging, (lease) => [
           lease.holder,
           lease.grantor,

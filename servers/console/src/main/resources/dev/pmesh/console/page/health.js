@@ -21,6 +21,8 @@ export function answered(status) {
   const fenced = status.fenced === status.version;
   if (!grantsLeases(status)) {
     draw('no lease can be granted', 'bad');
+  } else if (status.fencingChoices) {
+    draw(`version ${status.version}, fencing choices`, 'warn');
   } else {
     draw(`version ${status.version} ${fenced ? 'in force' : 'fencing'}`, fenced && troubles.length === 0 ? 'good' : 'warn');
   }
@@ -72,6 +74,9 @@ function cause(status) {
   }
   if (status.suspended) {
     return "After a restore, an admin confirms the policy with 'pmesh policy apply --resume'.";
+  }
+  if (status.directory.awaitedWardens.length > 0) {
+    return `The roots have started from their disks, and wait for most wardens of each cell: ${status.directory.awaitedWardens.join(', ')}.`;
   }
   return Number(status.version) === 0 ? 'No policy has been applied yet.' : 'No warden holds a grant from the roots.';
 }

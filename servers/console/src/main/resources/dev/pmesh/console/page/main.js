@@ -11,6 +11,10 @@ import * as observed from './observed.js';
 import * as policy from './policy.js';
 
 const VIEWS = { flows, fence, policy, observed, consent, audit };
+const RESERVED = {
+  audit: { roles: ['auditor'], why: 'The audit is for auditors' },
+  consent: { roles: ['admin', 'auditor'], why: "Members' choices are for admins and auditors" },
+};
 const STATUS_MILLIS = 500;
 const STATUS_LIMIT_MILLIS = 15000;
 const FLOWS_MILLIS = 3000;
@@ -23,6 +27,7 @@ let signingOut = false;
 /** The newest version that the roots have reported, while they can tell. */
 let liveVersion;
 let categoriesFor;
+let answeredFor;
 
 function remember() {
   if (knownCaller && !signingOut) {
@@ -69,10 +74,10 @@ async function route() {
   knownCaller = caller && JSON.stringify(caller);
   takeUp();
   show($('#who'), caller && (caller.name === caller.role ? caller.name : `${caller.name} (${caller.role})`));
-  const auditor = caller?.role === 'auditor';
-  $('nav a[href="#audit"]').hidden = !auditor;
-  display(!caller ? 'sign-in' : Object.hasOwn(VIEWS, wanted) && (auditor || wanted !== 'audit') ? wanted : 'flows');
-  show($('#not-allowed'), caller && !auditor && wanted === 'audit' && notice('The audit is for auditors, so this is Flows.'));
+  const barred = (view) => Object.hasOwn(RESERVED, view) && !RESERVED[view].roles.includes(caller?.role);
+  Object.keys(RESERVED).forEach((view) => ($(`nav a[href="#${view}"]`).hidden = barred(view)));
+  display(!caller ? 'sign-in' : Object.hasOwn(VIEWS, wanted) && !barred(wanted) ? wanted : 'flows');
+  show($('#not-allowed'), caller && barred(wanted) && notice(`${RESERVED[wanted].why}, so this is Flows.`));
   if (caller) {
     health.servedBy((await get('node')).name);
   }
@@ -96,6 +101,13 @@ async function refreshStatus() {
 }
 
 const policyLags = () => current === 'policy' && policy.isBehind(liveVersion);
+
+/** These views are drawn on request, and a new version may change their answers. */
+function renewAnswer() {
+  const outdated = answeredFor !== undefined && ['consent', 'observed'].includes(current);
+  answeredFor = liveVersion;
+  return outdated ? reporting(VIEWS[current].open)() : undefined;
+}
 
 async function refreshCategories() {
   const version = liveVersion;
@@ -128,5 +140,6 @@ poll(STATUS_MILLIS, () => current !== 'sign-in', refreshStatus);
 poll(STATUS_MILLIS, () => liveVersion && policyLags(), reporting(policy.open));
 // The categories are only suggestions, and a failure is tried again.
 poll(STATUS_MILLIS, () => liveVersion && liveVersion !== categoriesFor, () => refreshCategories().catch(() => {}));
+poll(STATUS_MILLIS, () => liveVersion && liveVersion !== answeredFor, renewAnswer);
 poll(FLOWS_MILLIS, () => current === 'flows', reporting(flows.open));
 await reporting(route)();

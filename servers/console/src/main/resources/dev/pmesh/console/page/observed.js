@@ -1,7 +1,7 @@
 // What would break if the destinations that only observe enforced, and what would cure it.
 
 import { get } from './api.js';
-import { $, fact, faint, h, notice, number, pill, pills, reporting, show, time, values } from './dom.js';
+import { $, asOfNow, fact, faint, h, notice, number, pill, pills, reporting, show, time, values } from './dom.js';
 
 const form = $('#observed-form');
 let named;
@@ -17,15 +17,17 @@ export function name(observing) {
 
 export async function open() {
   const turn = ++newest;
-  show($('#findings'));
-  const { version, observing, findings, doubts } = await get('observed', values(form));
+  show($('#findings'), faint('Looking…'));
+  const { version, observing, findings, doubts } =
+    await get('observed', values(form)).finally(() => turn === newest && show($('#findings')));
   if (turn === newest) {
     show($('#findings'),
       doubts.map(notice),
       faint(observing.length === 0
         ? `Every destination enforces version ${version}.`
         : `Flows of this time that enforcing version ${version} would break: ${number(findings.length)}`),
-      findings.map(card));
+      findings.map(card),
+      asOfNow());
   }
 }
 

@@ -166,5 +166,6 @@ function changes({ gained, lost, edits, approvals }) {
 
 form.addEventListener('submit', reporting(preview));
 editor.addEventListener('input', dropPreview);
+editor.addEventListener('input', () => ($('#problem').hidden = true));
 editor.addEventListener('input', numberLines);
 editor.addEventListener('scroll', followEditor);

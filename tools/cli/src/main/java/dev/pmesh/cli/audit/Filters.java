@@ -35,7 +35,7 @@ final class Filters {
   @Option(
       names = "--source",
       paramLabel = "NAME",
-      description = "From this service, topic or table.")
+      description = "From this service, topic or table, or with a label that came from it.")
   private @Nullable String source;
 
   @Option(names = "--service", paramLabel = "NAME", description = "Recorded by this service.")

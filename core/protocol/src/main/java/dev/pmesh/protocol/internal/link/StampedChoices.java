@@ -22,7 +22,7 @@ public final class StampedChoices {
   public static final Comparator<StampedChoice> ORDER =
       Comparator.comparingLong(StampedChoice::getStamp).thenComparing(StampedChoice::getAction);
 
-  private static final String MEMBER = "member:";
+  public static final String MEMBER = "member:";
 
   /** The stamp, and in hexadecimal the lineage within which it counts. */
   private static final Splitter REFERENCE = Splitter.on('@');
