@@ -9,10 +9,12 @@ import dev.pmesh.jdbc.internal.store.RestoreToken;
 import dev.pmesh.jdbc.internal.store.Standing;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.FlowCount;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * An operator's word on what no program can find out: that a server is its database's primary, and
@@ -59,6 +61,23 @@ public final class Vouching {
       Connection operator, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     state(operator, new Control(registry, () -> policy), who, audit, true);
+  }
+
+  /**
+   * Gives a restored control plane back the high-water labels that it lost, by the audit's counts
+   * of what was written. Call it before a vouch, as the database may have lost them too.
+   *
+   * @param counted gives all the flows in the audit, and is asked only after such a restore
+   */
+  public static void recallWrites(
+      Connection operator, Registry registry, Policy policy, Supplier<List<FlowCount>> counted)
+      throws SQLException {
+    Access access = Access.on(operator);
+    var control = new Control(registry, () -> policy);
+    String database = Installation.read(access).name();
+    if (new RestoreToken(control, database).standing(access) == Standing.FORGOTTEN) {
+      new HighWater(control, database).registerWritten(access, counted.get());
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.pmesh.cli.sql;
 
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
@@ -12,10 +14,12 @@ import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +56,20 @@ final class Decisions implements AutoCloseable {
     List<Cell> cells = admin.cells();
     try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
       recorded.add(audit.append(event).join());
+    }
+  }
+
+  /** All that the enforcers have counted, with a warning if that may not be all. */
+  List<FlowCount> flows(Output output) {
+    try (var audit = AuditReader.across(credentials, admin::knownCells)) {
+      FlowReport report = audit.flows(Instant.EPOCH, Instant.ofEpochMilli(Long.MAX_VALUE));
+      if (!report.completeness().complete()
+          || !report.gaps().isEmpty()
+          || report.reporters().isEmpty()) {
+        output.note(
+            "warning: the audit may lack writes from after the backup. If the database went back too, list what its tables may have held in 'sources'.");
+      }
+      return report.total().flows();
     }
   }
 

@@ -60,6 +60,8 @@ public final class VouchCommand implements Subcommand {
         return withoutAClaim(Vouching.isDue(operator, admin.registry()));
       }
       if (claim.rolledBack || claim.whole) {
+        Vouching.recallWrites(
+            operator, admin.registry(), admin.policy(), () -> admin.flows(output));
         admin.repeatErasures(operator, output);
       }
       if (claim.rolledBack) {

@@ -7,8 +7,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Place.Commits;
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import dev.pmesh.protocol.audit.FlowCount;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -102,6 +105,34 @@ public record HighWater(Control control, String database) {
             "SELECT key, high_water FROM pmesh.tables WHERE high_water NOT IN ('-', '*')"
                 + " UNION ALL SELECT name, label FROM pmesh.absent WHERE label NOT IN ('-', '*')",
             row -> Map.entry(row.getString(1), StoredLabel.parse(row.getString(2)).label()))
+        .forEach(table -> labels.merge(table.getKey(), table.getValue(), Label::join));
+    register(labels);
+  }
+
+  /**
+   * Gives the control plane the labels of the flows into this database's tables, under any name.
+   */
+  public void registerWritten(Access access, List<FlowCount> flows) throws SQLException {
+    Policy policy = control.policy().get();
+    Map<String, Label> byName = new HashMap<>();
+    for (FlowCount flow : flows) {
+      String to = flow.destination();
+      if (flow.outcome().tookPlace()
+          && Qualifier.of(to).includes(Qualifier.database(database))
+          && policy.destination(to).kind() == Kind.TABLE) {
+        byName.merge(
+            Qualifier.bare(to),
+            flow.canBeNamedBy(policy) ? flow.label() : policy.anything(),
+            Label::join);
+      }
+    }
+    Map<String, Label> labels = new HashMap<>();
+    access
+        .list(
+            "SELECT key, unnest(names) FROM pmesh.tables",
+            row -> Map.entry(row.getString(1), byName.getOrDefault(row.getString(2), Label.PUBLIC)))
+        .stream()
+        .filter(table -> !table.getValue().equals(Label.PUBLIC))
         .forEach(table -> labels.merge(table.getKey(), table.getValue(), Label::join));
     register(labels);
   }
