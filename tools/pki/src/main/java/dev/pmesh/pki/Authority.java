@@ -194,6 +194,18 @@ public final class Authority {
     }
   }
 
+  /**
+   * Whether it may have intermediates, and has signed no list yet. With its first, PostgreSQL
+   * refuses the clients of each intermediate that has none, and no certificate tells which there
+   * are.
+   */
+  public boolean mayLockOutIntermediates(Revocations all) {
+    String issuer = RevocationLists.name(name());
+    return certificate.getBasicConstraints() > 0
+        && certificate.getIssuerX500Principal().equals(name())
+        && all.getListsList().stream().noneMatch(list -> list.getIssuer().equals(issuer));
+  }
+
   private boolean isDue(Path dir) {
     try (InputStream in = Files.newInputStream(dir.resolve("cert.pem"))) {
       X509Certificate[] chain = CertificateUtils.getX509Certificates(in);

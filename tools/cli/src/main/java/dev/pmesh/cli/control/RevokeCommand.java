@@ -59,8 +59,14 @@ public final class RevokeCommand extends AdminCommand {
   @Option(
       names = "--without",
       paramLabel = "NODE",
-      description = "A control node, broker or keeper not to wait for, since it is gone.")
+      description = "A control node, broker or database not to wait for, since it is gone.")
   private List<String> excused = List.of();
+
+  @Option(
+      names = "--intermediates-listed",
+      description =
+          "Each intermediate of the authority has signed a list, or it has none. Its first list needs this.")
+  private boolean intermediatesListed;
 
   private String shown = "";
 
@@ -87,8 +93,12 @@ public final class RevokeCommand extends AdminCommand {
               + Output.printable(issuer));
     }
     admin.revoke(endorsed, Set.copyOf(excused), this::show);
+    Revocations inForce = admin.directory().getRevoked();
+    if (control.reachesLocal()) {
+      new KeeperlessDatabases(control.cluster()).shutOut(inForce, excused);
+    }
     List<Entry> revoked =
-        admin.directory().getRevoked().getCertificatesList().stream()
+        inForce.getCertificatesList().stream()
             .map(
                 one ->
                     new Entry(
@@ -121,9 +131,12 @@ public final class RevokeCommand extends AdminCommand {
   /** All but the databases can shut a thief out with no signature, so its lack stops nothing. */
   private Revocations endorsed(Revocations all, Optional<Authority> signer) {
     try {
-      return signer
-          .orElseThrow(() -> new IllegalArgumentException("no --authority is given"))
-          .endorse(all);
+      Authority signing =
+          signer.orElseThrow(() -> new IllegalArgumentException("no --authority is given"));
+      Preconditions.checkArgument(
+          intermediatesListed || !signing.mayLockOutIntermediates(all),
+          "this authority's list would lock out the clients of its intermediates. Run 'pmesh control revoke --authority DIR' for each, and then this again with --intermediates-listed");
+      return signing.endorse(all);
     } catch (IllegalArgumentException unsigned) {
       output.note("warning: no database can confirm a new revocation, as " + unsigned.getMessage());
       return all;

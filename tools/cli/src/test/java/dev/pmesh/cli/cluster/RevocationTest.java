@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Place.Kind;
+import dev.pmesh.cluster.Shape;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
@@ -79,6 +80,22 @@ class RevocationTest extends WholeSite {
     }
     apply("");
     assertThat(admin.version()).isEqualTo(2);
+  }
+
+  @Test
+  void aDatabaseWithNoKeeperShutsAStolenKeyOutToo() throws Exception {
+    up(Shape.local(3, 1, 0, 1, false));
+    apply("matchmaking");
+    Credentials honest = cluster.folder().credentials(Role.OPERATOR);
+    Credentials stolen =
+        cluster.folder().authority().issue(honest.identity(), dir.resolve("stolen"));
+    Place server = Iterables.getOnlyElement(cluster.places(Kind.DATABASE));
+    try (Connection session = logIn(server, stolen)) {
+      pmesh(0, "control", "revoke", stolen.certFile().toString());
+      assertThat(session.isValid(0)).isFalse();
+    }
+    assertThatThrownBy(() -> logIn(server, stolen)).isInstanceOf(SQLException.class);
+    logIn(server, honest).close();
   }
 
   private static SSLSocket connect(Place node, Credentials as) throws IOException {

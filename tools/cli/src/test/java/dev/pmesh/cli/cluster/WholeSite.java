@@ -58,8 +58,12 @@ abstract class WholeSite {
   }
 
   void up(int queues, int shards) {
+    up(Shape.local(3, 1, queues, shards, true));
+  }
+
+  void up(Shape shape) {
     ClusterFolder folder = new ClusterFolder(dir.resolve("cluster"));
-    cluster = new Cluster(Topology.of(Shape.local(3, 1, queues, shards, true)), 0, folder);
+    cluster = new Cluster(Topology.of(shape), 0, folder);
     admin = new AdminClient(folder.credentials(Role.ADMIN), folder.controlAddresses());
     cluster.recordProcesses();
     cluster.start();

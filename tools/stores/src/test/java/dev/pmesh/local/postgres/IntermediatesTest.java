@@ -3,7 +3,6 @@ package dev.pmesh.local.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.internal.link.RevocationLists;
@@ -61,7 +60,7 @@ class IntermediatesTest {
 
   /** With a list in force, PostgreSQL refuses every client of an intermediate that has none. */
   @Test
-  void theListOfARootThatMayHaveIntermediatesIsNotPutInForceAlone() throws Exception {
+  void theFirstListOfARootThatMayHaveIntermediatesNeedsAnAdminsWord() throws Exception {
     Path folder = Files.createDirectory(dir.resolve("company"));
     KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
     X500Principal name = new X500Principal("CN=company");
@@ -81,12 +80,11 @@ class IntermediatesTest {
     OwnAuthorityTest.write(
         folder.resolve("ca-key.pem"), "PRIVATE KEY", pair.getPrivate().getEncoded());
     Authority root = Authority.open(folder);
-    RevokedClients database = database(root);
 
-    database.shutOut(root.endorse(revoking(root, 1)));
-    Path setting = database.node().dir().resolve("conf").resolve(RevokedClients.SETTING);
-    ExpectedFailure.of(
-        "revocation-locks-out-intermediates", () -> assertThat(setting.toFile().length()).isZero());
+    assertThat(root.mayLockOutIntermediates(revoking(root, 1))).isTrue();
+    assertThat(root.mayLockOutIntermediates(root.endorse(revoking(root, 1)))).isFalse();
+    assertThat(Authority.open(dir.resolve("own")).mayLockOutIntermediates(revoking(root, 1)))
+        .isFalse();
   }
 
   private RevokedClients database(Authority root) {
