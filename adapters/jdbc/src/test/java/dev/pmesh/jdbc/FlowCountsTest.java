@@ -214,7 +214,10 @@ class FlowCountsTest extends OnDatabase {
   void aBlockIsFoundByEachForbiddenTableThatItRead() throws SQLException {
     site.write("INSERT INTO notes (id, body) VALUES (1, 'sikh')", "religion");
     assertBlocked(() -> site.ask("ads", "SELECT faith, body FROM members JOIN notes USING (id)"));
-    assertThat(site.mesh.audit()).singleElement().matches(block -> block.isFrom("members") && block.isFrom("notes") && !block.isFrom("note"));
+    assertThat(site.mesh.audit())
+        .singleElement()
+        .matches(
+            block -> block.isFrom("members") && block.isFrom("notes") && !block.isFrom("note"));
   }
 
   @Test

@@ -128,7 +128,9 @@ class AuditCellTest {
         .containsExactly(ids.get(777));
     assertThat(awaitComplete(auditor, Search.ALL.service("other"))).isEmpty();
     assertThat(awaitComplete(auditor, Search.ALL.source("other"))).isEmpty();
-assertThat(awaitComplete(auditor, Search.ALL.source("profiles"))).isNotEmpty().hasSameSizeAs(awaitComplete(auditor, Search.ALL.source("gateway")));
+    assertThat(awaitComplete(auditor, Search.ALL.source("profiles")))
+        .isNotEmpty()
+        .hasSameSizeAs(awaitComplete(auditor, Search.ALL.source("gateway")));
 
     List<AuditRecord> whole = new ArrayList<>();
     assertThat(auditor.incarnation(ids.get(0).incarnation(), whole::add).complete()).isTrue();

@@ -176,8 +176,9 @@ class ReportTest {
     assertThat(Moments.parse("2027-01-08 13:48")).isEqualTo("2027-01-08T13:48:00Z");
     assertThat(Moments.parse("2d")).isBefore(Moments.parse("47h")).isAfter(Moments.parse("2940m"));
     assertThat(Moments.parse("2027-01-08T13:48")).isEqualTo("2027-01-08T13:48:00Z");
-assertThatThrownBy(() -> Moments.requireSpan(Moments.parse("2999-01-01"), null)).hasMessageContaining("in the future");
-assertThatThrownBy(() -> Moments.parse("yesterday")).hasMessageContaining("not a time");
+    assertThatThrownBy(() -> Moments.requireSpan(Moments.parse("2999-01-01"), null))
+        .hasMessageContaining("in the future");
+    assertThatThrownBy(() -> Moments.parse("yesterday")).hasMessageContaining("not a time");
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.pmesh.console;
-import dev.pmesh.audit.report.Misspelling;
 
 import static java.util.Comparator.comparing;
 
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.report.FlowGaps;
 import dev.pmesh.audit.report.FlowsView;
+import dev.pmesh.audit.report.Misspelling;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * Flows as a graph that a person can read at any size of fleet: the names with most blocks and
  * traffic stand alone, and the rest are folded into one node for each kind. No count is dropped.
  */
-record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, FlowGaps coverage, @Nullable String hint) {
+record FlowMap(
+    List<Node> nodes,
+    List<Edge> edges,
+    Map<String, Long> refusals,
+    FlowGaps coverage,
+    @Nullable String hint) {
   /** For each kind, so that thousands of tables cannot crowd out the services. */
   private static final Map<String, Integer> ALONE = Map.of("service", 36, "topic", 8, "sink", 8);
 
@@ -71,7 +76,7 @@ record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, F
     List<Edge> edges = new ArrayList<>();
     byEnds.forEach((ends, some) -> edges.add(edge(ends, some, policy)));
     String hint = flows.isEmpty() ? Misspelling.among(policy, focus).orElse(null) : null;
-return new FlowMap(nodes, edges, report.total().refusals(), FlowGaps.of(report), hint);
+    return new FlowMap(nodes, edges, report.total().refusals(), FlowGaps.of(report), hint);
   }
 
   /** The names of each kind, most deserving of a node first. */

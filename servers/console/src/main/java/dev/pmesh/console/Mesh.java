@@ -101,7 +101,9 @@ final class Mesh implements AutoCloseable {
 
   private void acquire(int weight) {
     if (!Uninterruptibles.tryAcquireUninterruptibly(heavyWork, weight, PATIENCE)) {
-      throw new HttpProblem(429, "this console is busy, or waits for nodes that are down; see 'pmesh status', and try again");
+      throw new HttpProblem(
+          429,
+          "this console is busy, or waits for nodes that are down; see 'pmesh status', and try again");
     }
   }
 

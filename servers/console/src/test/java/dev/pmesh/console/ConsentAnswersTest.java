@@ -35,7 +35,10 @@ class ConsentAnswersTest extends InBrowser {
     try (Transfer slow = gate.tryBegin(mesh.gateway.consent().of("ann"), gate.target("ads"), "")) {
       assertThat(slow.denial()).isNull();
       mesh.admin.consent().commit(WITHDRAW);
-      eventually(() -> assertThat(text("#fence-view")).contains("consent, or a revocation, is not fenced yet"));
+      eventually(
+          () ->
+              assertThat(text("#fence-view"))
+                  .contains("consent, or a revocation, is not fenced yet"));
       eventually(() -> assertThat(text("#version.warn")).contains("fencing choices"));
     }
     eventually(() -> assertThat(text("#version.good")).contains("in force"));
@@ -46,19 +49,26 @@ class ConsentAnswersTest extends InBrowser {
   void herRecordIsFoundByHerIdAndAnotherMembersCardFollowsThePolicy() throws Exception {
     eventually(() -> mesh.admin.consent().apply(WITHDRAW));
     signIn(Role.AUDITOR);
-    eventually(() -> {
-      one("#flows-form [name=focus]").clear();
-      one("#flows-form [name=focus]").sendKeys("gatewya\n");
-    });
+    eventually(
+        () -> {
+          one("#flows-form [name=focus]").clear();
+          one("#flows-form [name=focus]").sendKeys("gatewya\n");
+        });
     eventually(() -> assertThat(text("#flows-gaps")).contains("misspelt", "gateway"));
 
     one("a[href='#audit']").click();
     eventually(() -> one("#audit-form [name=destination]").sendKeys("member:ann\n"));
-    eventually(() -> assertThat(text("#records table")).contains("consent").doesNotContain("no valid label"));
+    eventually(
+        () ->
+            assertThat(text("#records table"))
+                .contains("consent")
+                .doesNotContain("no valid label"));
 
     one("a[href='#consent']").click();
     eventually(() -> one("#consent-form input").sendKeys("bob\n"));
-    eventually(() -> assertThat(text("#member")).contains("allowed", "As of").doesNotContain("not allowed"));
+    eventually(
+        () ->
+            assertThat(text("#member")).contains("allowed", "As of").doesNotContain("not allowed"));
     mesh.admin.apply(CONSENTING.replace("opt_out", "opt_in"));
     eventually(() -> assertThat(text("#member")).contains("not allowed"));
   }

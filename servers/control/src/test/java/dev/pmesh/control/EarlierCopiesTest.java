@@ -409,6 +409,8 @@ class EarlierCopiesTest {
     String padding = "#".repeat(Policy.MAX_TEXT_LENGTH - with().length());
     assertThatThrownBy(() -> copies(with() + padding))
         .hasMessageContainingAll("OUT_OF_RANGE", "larger heap");
+    assertThatThrownBy(() -> plane.admin.commit(with() + padding))
+        .hasMessageContainingAll("OUT_OF_RANGE", "larger heap");
     assertThat(copies(with() + "#".repeat(100_000)).open()).isZero();
   }
 

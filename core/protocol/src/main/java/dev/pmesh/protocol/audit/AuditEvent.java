@@ -1,12 +1,12 @@
 package dev.pmesh.protocol.audit;
-import com.google.common.base.Splitter;
-import java.util.stream.Stream;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +76,11 @@ public record AuditEvent(
 
   /** Whether this is its source, one of several that are named together, or gave it a label. */
   public boolean isFrom(String name) {
-    return Stream.concat(Stream.of(source), trail.stream().filter(entry -> !entry.label().equals(Label.PUBLIC)).map(Entry::origin))
-        .anyMatch(origin -> origin.equals(name) || Splitter.on(" + ").splitToList(origin).contains(name));
+    return Stream.concat(
+            Stream.of(source),
+            trail.stream().filter(entry -> !entry.label().equals(Label.PUBLIC)).map(Entry::origin))
+        .anyMatch(
+            origin -> origin.equals(name) || Splitter.on(" + ").splitToList(origin).contains(name));
   }
 
   /** The names of what a waiver is for. Other records, and the first waivers, have only a label. */

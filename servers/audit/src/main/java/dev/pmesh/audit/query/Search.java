@@ -1,13 +1,13 @@
 package dev.pmesh.audit.query;
-import dev.pmesh.policy.Members;
-import dev.pmesh.protocol.internal.link.StampedChoices;
 
 import com.google.protobuf.ByteString;
 import dev.pmesh.audit.report.Categories;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.wire.SearchRequest;
+import dev.pmesh.protocol.internal.link.StampedChoices;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -39,15 +39,20 @@ public final class Search {
   }
 
   /** Takes {@code member:ID} with a member's id, or with the key that her records show. */
-public Search destination(@Nullable String name) { return with(name, (next, value) -> next.setDestination(asRecorded(value))); }
+  public Search destination(@Nullable String name) {
+    return with(name, (next, value) -> next.setDestination(asRecorded(value)));
+  }
 
-private static String asRecorded(String name) {
-  String id = name.startsWith(StampedChoices.MEMBER) ? name.substring(StampedChoices.MEMBER.length()) : "";
-  return id.matches("|0|[1-9][0-9]*") ? name : StampedChoices.destination(Members.refusalKey(id));
-}
+  private static String asRecorded(String name) {
+    String id =
+        name.startsWith(StampedChoices.MEMBER)
+            ? name.substring(StampedChoices.MEMBER.length())
+            : "";
+    return id.matches("|0|[1-9][0-9]*") ? name : StampedChoices.destination(Members.refusalKey(id));
+  }
 
   /** From there, or with a part of its label from there. */
-public Search source(@Nullable String name) {
+  public Search source(@Nullable String name) {
     return with(name, SearchRequest.Builder::setSource);
   }
 

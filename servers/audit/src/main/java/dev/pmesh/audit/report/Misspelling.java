@@ -1,9 +1,9 @@
 package dev.pmesh.audit.report;
-import dev.pmesh.protocol.internal.link.StampedChoices;
 
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rules;
 import dev.pmesh.policy.UnknownNameException;
+import dev.pmesh.protocol.internal.link.StampedChoices;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,7 +27,10 @@ public final class Misspelling {
             .flatMap(List::stream)
             .toList();
     for (String name : names) {
-      if (name != null && !name.startsWith(StampedChoices.MEMBER) && !known.contains(name) && !policy.destination(name).known()) {
+      if (name != null
+          && !name.startsWith(StampedChoices.MEMBER)
+          && !known.contains(name)
+          && !policy.destination(name).known()) {
         return Optional.ofNullable(new UnknownNameException("name", name, known).getMessage());
       }
     }

@@ -17,7 +17,7 @@ public final class Moments {
 
   private static final Duration CLOCKS_DIFFER = Duration.ofMinutes(1);
 
-private Moments() {}
+  private Moments() {}
 
   /**
    * Reads an age such as {@code 90s}, {@code 15m}, {@code 6h} or {@code 30d}, a UTC date, an ISO
@@ -48,13 +48,14 @@ private Moments() {}
   /**
    * Refuses a span that holds no time, since an empty answer would read as "nothing happened".
    *
-   * @throws IllegalArgumentException unless {@code since} is null, or before {@code until} or else now
+   * @throws IllegalArgumentException unless {@code since} is null, or before {@code until} or else
+   *     now
    */
   public static void requireSpan(@Nullable Instant since, @Nullable Instant until) {
     if (since != null && until == null && since.isAfter(Instant.now().plus(CLOCKS_DIFFER))) {
-  throw new IllegalArgumentException("'since' (" + format(since) + ") is in the future");
-}
-if (since != null && until != null && !since.isBefore(until)) {
+      throw new IllegalArgumentException("'since' (" + format(since) + ") is in the future");
+    }
+    if (since != null && until != null && !since.isBefore(until)) {
       throw new IllegalArgumentException(
           "'since' (" + format(since) + ") must be before 'until' (" + format(until) + ")");
     }

@@ -105,6 +105,7 @@ public final class Ledger {
   private long rosterIndex;
   private long settled;
   private long branch;
+  private volatile ByteString sealKey;
   private volatile View view;
 
   public Ledger(RootState state) {
@@ -119,6 +120,7 @@ public final class Ledger {
     rosterIndex = state.getRosterIndex();
     settled = state.getSettled();
     branch = Seeds.branch(state);
+    sealKey = state.getSealKey();
     view =
         new View(
             state.getLineage(),
@@ -201,6 +203,10 @@ public final class Ledger {
   /** See {@link Seeds#branch}. */
   public synchronized long branch() {
     return branch;
+  }
+
+  public ByteString sealKey() {
+    return sealKey;
   }
 
   public synchronized History history() {
@@ -303,6 +309,7 @@ public final class Ledger {
             .setRosterIndex(rosterIndex)
             .setSettled(settled)
             .setBranch(branch)
+            .setSealKey(sealKey)
             .setLongestTermMillis(view.longestTermMillis)
             .setSuspended(view.suspended)
             .addAllHistory(history.versions())
@@ -334,7 +341,10 @@ public final class Ledger {
       requireNotRevoked(command.getCaller());
       switch (command.getKindCase()) {
         case REVOKE -> revoke(command.getRevoke().getAdded(), command.getCaller());
-        case VERSION -> outcome.setCommit(commit(command.getVersion()));
+        case VERSION -> {
+          outcome.setCommit(commit(command.getVersion()));
+          takeSealKey(command.getSealKey());
+        }
         case APPROVAL -> approve(command.getApproval());
         case SHADOW -> shadow(command.getShadow());
         case ROSTER -> seat(command.getRoster());
@@ -451,6 +461,14 @@ public final class Ledger {
   private long announce() {
     publish(view.directory.toBuilder().setAnnouncement(view.directory.getRevision() + 1).build());
     return view.directory.getAnnouncement();
+  }
+
+  /** Wardens get it with a directory, so that must be a new one. */
+  private void takeSealKey(ByteString key) {
+    if (sealKey.isEmpty() && !key.isEmpty()) {
+      sealKey = key;
+      publish(view.directory.toBuilder().setRevision(view.directory.getRevision() + 1).build());
+    }
   }
 
   private void hear(Command command) {

@@ -113,6 +113,7 @@ final class Granting {
     }
     published = view;
     Revoked.obey(view.directory().getRevoked());
+    root.sealWith(ledger.sealKey());
     if (!view.grants()) {
       serving = false;
       root.suspend(view.lineage(), view.directory());

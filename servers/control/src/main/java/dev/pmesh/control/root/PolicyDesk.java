@@ -1,5 +1,7 @@
 package dev.pmesh.control.root;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.pmesh.audit.RootAuditWriter;
 import dev.pmesh.control.ledger.History;
@@ -50,6 +52,9 @@ final class PolicyDesk {
   private final ConsentRecovery recovery;
   private final PreviewRoom previews = new PreviewRoom();
 
+  /** Apart, so that nobody but an admin can hold up a tightening. */
+  private final PreviewRoom changes = new PreviewRoom();
+
   PolicyDesk(
       Consensus consensus,
       PolicyCompiler compiler,
@@ -64,6 +69,30 @@ final class PolicyDesk {
   }
 
   CommitReply commit(CommitRequest request, String admin) throws IOException {
+    return changes.forChange(lengthOf(request.getChange()), () -> commitNow(request, admin));
+  }
+
+  ApproveReply approve(ApproveRequest request, String owner) throws IOException {
+    return previews.forChange(lengthOf(request.getChange()), () -> approveNow(request, owner));
+  }
+
+  Waiver waive(WaiveRequest request, String owner) throws IOException {
+    return previews.forChange(lengthOf(request.getChange()), () -> waiveNow(request, owner));
+  }
+
+  void shadow(ShadowRequest request) throws IOException {
+    write(
+        Ledger.command()
+            .setShadow(changes.forChange(request.getYaml().length(), () -> candidate(request))));
+  }
+
+  private long lengthOf(Change change) throws IOException {
+    return change.hasRollbackTo()
+        ? Proposal.textOf(change, consensus.read().history()).length()
+        : change.getYaml().length();
+  }
+
+  private CommitReply commitNow(CommitRequest request, String admin) throws IOException {
     requireShort(request.getComment());
     // Ids are forgotten in time, and a request that came again would then be committed again.
     require(request.hasReplaces(), "a commit needs 'replaces', the number of the current version");
@@ -116,7 +145,8 @@ final class PolicyDesk {
         .addAllWaivers(
             Stream.concat(waivers.stream(), ledger.waivers(digest).stream()).distinct().toList());
     List<String> recovered = recovery.recover(ledger, next);
-    Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
+    Outcome outcome =
+        write(Ledger.command().setId(request.getId()).setVersion(version).setSealKey(drawKey()));
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
     reply.addAllNotes(recovered);
     if (request.getResume() && view.isInDoubt()) {
@@ -158,7 +188,7 @@ final class PolicyDesk {
         .isPresent();
   }
 
-  ApproveReply approve(ApproveRequest request, String owner) throws IOException {
+  private ApproveReply approveNow(ApproveRequest request, String owner) throws IOException {
     Ledger ledger = consensus.read();
     Policy current = ledger.view().policy();
     if (request.hasReplaces()) {
@@ -201,7 +231,7 @@ final class PolicyDesk {
         () -> copies.preview(ledger, Proposal.of(change, current, ledger.history(), compiler)));
   }
 
-  Waiver waive(WaiveRequest request, String owner) throws IOException {
+  private Waiver waiveNow(WaiveRequest request, String owner) throws IOException {
     requireShort(request.getReason());
     require(!request.getReason().isBlank(), "a waiver needs a reason");
     Ledger ledger = consensus.read();
@@ -227,7 +257,7 @@ final class PolicyDesk {
     return waiver;
   }
 
-  void shadow(ShadowRequest request) throws IOException {
+  private PolicyUpdate candidate(ShadowRequest request) throws IOException {
     PolicyUpdate.Builder candidate = PolicyUpdate.newBuilder();
     if (request.hasYaml()) {
       Ledger ledger = consensus.read();
@@ -244,7 +274,7 @@ final class PolicyDesk {
       require(request.hasRun(), "to end a shadow run, give its 'run' from the directory");
       candidate.setRun(request.getRun());
     }
-    write(Ledger.command().setShadow(candidate));
+    return candidate.build();
   }
 
   StoredPolicy find(PolicyQuery query) throws IOException {
@@ -276,6 +306,11 @@ final class PolicyDesk {
       History.yaml(stored).ifPresent(found::setYaml);
     }
     return found.build();
+  }
+
+  private static ByteString drawKey() {
+    return ByteString.copyFrom(
+        Bytes.concat(Longs.toByteArray(RandomIds.draw()), Longs.toByteArray(RandomIds.draw())));
   }
 
   private static void requireShort(String comment) {

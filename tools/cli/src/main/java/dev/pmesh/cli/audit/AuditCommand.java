@@ -72,7 +72,8 @@ public final class AuditCommand implements Subcommand {
     } else {
       Table table = new Table().row("TIME", "ID", "KIND", "FROM", "TO", "LABEL");
       for (RecordView view : records) {
-        String label = view.kind().equals("consent") ? "" : FlowText.label(view.categories(), view.purposes());
+        String label =
+            view.kind().equals("consent") ? "" : FlowText.label(view.categories(), view.purposes());
         table.row(view.time(), view.id(), view.kind(), view.source(), view.destination(), label);
       }
       output.out().println(table);

@@ -38,6 +38,7 @@ public abstract class Grantor {
     private long askedAt;
     private Position position = Position.getDefaultInstance();
     private Position below = position;
+    private boolean proved;
 
     private Session(String name, Consumer<LeaseNotice> out, Clerk.Client client) {
       this.name = name;
@@ -72,6 +73,17 @@ public abstract class Grantor {
   /** Called whenever {@link #clear} may have risen. */
   abstract void progress();
 
+  /** Whether a holder's position is more than its word, and so may suspend the roots. */
+  abstract boolean isProved(Position position, long seal);
+
+  /** Adds what this grantor's holders need for seals to an update or a directory. */
+  abstract LeaseNotice.Builder withSeal(LeaseNotice.Builder notice);
+
+  /** The position that a holder's own holders or disk have shown it. */
+  Position below(LeaseRequest request) {
+    return Position.getDefaultInstance();
+  }
+
   /** Called with each request of this lineage. */
   void note(Clerk.Client client, LeaseRequest request) {}
 
@@ -97,8 +109,9 @@ public abstract class Grantor {
     boolean ours = request.getLineage() == lineage();
     if (ours && request.hasStretch()) {
       session.position = Histories.at(request.getStretch(), request.getHeld());
-      session.below = request.getStray();
+      session.below = below(request);
       if (witnesses.contains(session) || isStray(session.position) || isStray(session.below)) {
+        session.proved = isProved(session.position, request.getSeal());
         witnesses.add(session);
         findStray();
       }
@@ -198,7 +211,7 @@ public abstract class Grantor {
       version = shelf.version();
       // Holders fetch a first policy, each from just one of its grantors.
       if (previous > 0) {
-        broadcast(update(notice(), shelf.from(previous)).build());
+        broadcast(withSeal(update(notice(), shelf.from(previous))).build());
       }
     }
   }
@@ -207,7 +220,7 @@ public abstract class Grantor {
     if (newer.getRevision() > directory.getRevision()) {
       directory = newer;
       findStray();
-      broadcast(notice().setDirectory(newer).build());
+      broadcast(withSeal(notice().setDirectory(newer)).build());
     }
   }
 
@@ -231,6 +244,7 @@ public abstract class Grantor {
     witnesses.removeIf(session -> !isStray(session.position) && !isStray(session.below));
     stray =
         witnesses.stream()
+            .filter(session -> session.proved)
             .flatMap(session -> Stream.of(session.position, session.below))
             .filter(this::isStray)
             .max(Comparator.comparingLong(Position::getEdition))
@@ -250,7 +264,7 @@ public abstract class Grantor {
       if (request.getDirectoryRevision() < directory.getRevision()) {
         notice.setDirectory(directory);
       }
-      session.out.accept(notice.build());
+      session.out.accept(withSeal(notice).build());
     }
   }
 

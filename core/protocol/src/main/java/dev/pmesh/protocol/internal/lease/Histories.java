@@ -1,5 +1,7 @@
 package dev.pmesh.protocol.internal.lease;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Stretches;
 
@@ -12,6 +14,18 @@ public final class Histories {
 
   public static Position at(long stretch, long edition) {
     return Position.newBuilder().setStretch(stretch).setEdition(edition).build();
+  }
+
+  /** A proof that whoever has the key has vouched for the position. Zero if there is no key. */
+  static long seal(ByteString key, Position position) {
+    return key.isEmpty()
+        ? 0
+        : Hashing.hmacSha256(key.toByteArray())
+            .newHasher()
+            .putLong(position.getStretch())
+            .putLong(position.getEdition())
+            .hash()
+            .asLong();
   }
 
   /** Whether all that was committed up to the position is, or will be, in this history. */

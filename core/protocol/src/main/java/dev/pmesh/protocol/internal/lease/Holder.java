@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.lease;
 
+import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Grant;
@@ -55,6 +56,8 @@ public final class Holder {
   private long drained;
   private volatile Position position = Position.getDefaultInstance();
   private Position stray = position;
+  private long seal;
+  private ByteString sealKey = ByteString.EMPTY;
   private long witnessedRevision;
   private long nextFetch;
   private long longestSpan;
@@ -108,6 +111,7 @@ public final class Holder {
     }
     if (notice.getDirectory().getRevision() > directory.getRevision()) {
       directory = notice.getDirectory();
+      sealKey = notice.getSealKey();
       boolean announced = reserving && reserve.hear(directory);
       user.directory(directory);
       if (announced) {
@@ -116,7 +120,7 @@ public final class Holder {
     }
     // An edition may stand for a revocation, which is in the directory.
     boolean ready = notice.hasUpdate() && directory.getRevision() >= notice.getNeedsRevision();
-    if (!ready || !install(notice.getUpdate(), notice.getStretch())) {
+    if (!ready || !install(notice.getUpdate(), notice.getStretch(), notice.getSeal())) {
       extend();
     }
     if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.edition()) {
@@ -178,6 +182,11 @@ public final class Holder {
     return holdings.remaining(version, clock.getAsLong());
   }
 
+  /** Only a warden has one. */
+  ByteString sealKey() {
+    return sealKey;
+  }
+
   /** Passes up a position and a directory's revision that some holder further down has. */
   void witness(Position unaccounted, long revision) {
     stray = unaccounted;
@@ -206,7 +215,7 @@ public final class Holder {
     return theirs != 0 && theirs == lineage;
   }
 
-  private boolean install(PolicyUpdate update, long stretch) {
+  private boolean install(PolicyUpdate update, long stretch, long itsSeal) {
     Position before = position;
     Position offered = Histories.at(stretch, update.getVersion());
     Stretches history = directory.getStretches();
@@ -226,6 +235,7 @@ public final class Holder {
       Policy next = PolicyShelf.apply(update, policy);
       user.hold(next, deadline(next));
       policy = next;
+      seal = itsSeal;
     } catch (RuntimeException e) {
       position = before;
       // The version stays unreported, so the fence waits until a retry works or the grants expire.
@@ -263,6 +273,7 @@ public final class Holder {
         .setDrained(drained)
         .setStretch(position.getStretch())
         .setStray(stray)
+        .setSeal(seal)
         .setWitnessedRevision(witnessedRevision)
         .setLineage(lineage)
         .setDirectoryRevision(directory.getRevision());

@@ -1,8 +1,12 @@
 package dev.pmesh.protocol.internal.lease;
 
+import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Grant;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
+import dev.pmesh.protocol.wire.Position;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -15,6 +19,7 @@ public final class Root extends Grantor {
   private long incarnation;
   private long lineage;
   private long stretch;
+  private ByteString sealKey = ByteString.EMPTY;
   private long quietUntil;
   private long announced;
   private long reservesClear = Long.MAX_VALUE;
@@ -32,6 +37,11 @@ public final class Root extends Grantor {
   public void reservesClear(long version) {
     reservesClear = version;
     progress();
+  }
+
+  /** Call it before {@link #applied} and {@link #suspend}. */
+  public void sealWith(ByteString key) {
+    sealKey = key;
   }
 
   /** Takes in what Raft has applied. */
@@ -85,6 +95,22 @@ public final class Root extends Grantor {
         .setGrantor(incarnation)
         .setRoster(directory().getRoster())
         .setDurationNanos(serving && version() > 0 ? term : 0);
+  }
+
+  /** Its holders are control nodes. */
+  @Override
+  boolean isProved(Position position, long seal) {
+    return true;
+  }
+
+  @Override
+  Position below(LeaseRequest request) {
+    return request.getStray();
+  }
+
+  @Override
+  LeaseNotice.Builder withSeal(LeaseNotice.Builder notice) {
+    return notice.hasDirectory() ? notice.setSealKey(sealKey) : notice;
   }
 
   @Override

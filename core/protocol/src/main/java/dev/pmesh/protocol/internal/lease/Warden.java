@@ -99,6 +99,21 @@ public final class Warden extends Grantor {
     return holder.lineage();
   }
 
+  @Override
+  boolean isProved(Position position, long seal) {
+    return holder.sealKey().isEmpty() || seal == Histories.seal(holder.sealKey(), position);
+  }
+
+  @Override
+  LeaseNotice.Builder withSeal(LeaseNotice.Builder notice) {
+    return notice.hasUpdate()
+        ? notice.setSeal(
+            Histories.seal(
+                holder.sealKey(),
+                Histories.at(notice.getStretch(), notice.getUpdate().getVersion())))
+        : notice;
+  }
+
   private boolean isCaughtUp() {
     return version() >= lowestVersion && !isStray(remembered) && !isStray(holder.position());
   }

@@ -2,10 +2,12 @@ package dev.pmesh.protocol.internal.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Stretches;
 import java.util.ArrayDeque;
@@ -211,6 +213,34 @@ class LeaseTest {
     assertThat(user.policy.encode()).isEqualTo(third.encode());
     assertThat(enforcer.remainingNanos(3)).isPositive();
     assertThat(again).allMatch(root -> root.stray().getEdition() == 0);
+  }
+
+  @Test
+  void anEnforcersWordOfALostPositionCountsOnlyWithTheSealThatAWardenGaveIt() {
+    roots.forEach(root -> root.sealWith(ByteString.copyFromUtf8("key")));
+    roots.forEach(root -> root.applied(LINEAGE, V2, directory(2, 1, 2, 3)));
+    deliver();
+    Directory rolledBack =
+        directory(5, 4).toBuilder()
+            .setStretches(Histories.begin(Stretches.getDefaultInstance(), 1, 99))
+            .build();
+    Root again = new Root(() -> now, v -> {});
+    again.sealWith(ByteString.copyFromUtf8("key"));
+    again.applied(LINEAGE, V1, rolledBack);
+    Warden fresh = new Warden(11, () -> now, () -> now, (filing, answer) -> {});
+    new Wire("root", fresh.holder(), again);
+    deliver();
+
+    List<LeaseNotice> told = new ArrayList<>();
+    var forged =
+        LeaseRequest.newBuilder().setLineage(LINEAGE).setStretch(0).setHeld(3).setSentNanos(0);
+    fresh.receive(fresh.open("thief", told::add), forged.setStray(Histories.at(0, 4)).build());
+    assertThat(fresh.stray().getEdition()).isZero();
+    assertThat(told).isNotEmpty().allMatch(notice -> notice.getSealKey().isEmpty());
+
+    new Wire("fresh", enforcer, fresh);
+    deliver();
+    assertThat(fresh.stray()).isEqualTo(Histories.at(0, 2));
   }
 
   @Test
