@@ -15,4 +15,4 @@ Three parts are needed, and `histories.pml` fails without each: the id, the stre
 Without the last, a delta with the right number gives it a valid position and the wrong contents. With all three the model holds in 39,606 states.
 
 **Left.** A resume accounts for lost positions by its edition, which is the time of day, or past the edition that suspended the roots. A later proof beyond that suspends them again.
-Roots still grant before a newer disk has called (K58): waiting for each cell needs a way to excuse one that is gone. The simulation runs this code, but rolls no majority back.
+Roots [wait for each cell](awaited-wardens.md) after a cold start. The simulation runs this code, but rolls no majority back.

@@ -35,7 +35,7 @@ That write is not awaited before a fence: it would add two syncs to each tighten
 
 The [manual](../docs/operations.md#disks-that-went-back) lists it. Two choices lie behind that list.
 
-*Roots do not wait for witnesses.* Rolled-back roots grant leases until the first store or warden with a newer disk calls. Waiting would have made the control plane's start depend on stores that may be gone for good.
+*Roots wait [for wardens](awaited-wardens.md), and not for stores.* If only a store has a newer disk, rolled-back roots grant leases until it calls. Waiting would have made the control plane's start depend on stores that may be gone for good.
 
 *A server with no keeper still needs a vouch after a crash.* It has one disk and no process beside it to count. Only the guards' tokens could speak for it, and their window is the second row above.
 

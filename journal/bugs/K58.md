@@ -24,3 +24,6 @@ inode numbers. A store gets its mark at the first start of this release.
 
 **Test.** `EmptyStartTest.foldersThatAreAllCopiedBackServeNoOldPolicy`. Its case was expected to fail before. `WardensWitnessTest` and `WitnessedRootsTest` have copies that keep the inode.
 They replace an expected failure that rolled back every disk there was, which nothing can notice.
+
+**Fix, for the time until a witness calls.** Roots that start from their disks grant nothing until most wardens of each cell have shown their positions. [The design](../awaited-wardens.md) has the options and the cost.
+`UnseenLossesTest` was expected to fail before, and `starts.pml` fails without the wait or with one warden of three.

@@ -19,3 +19,6 @@ cannot know of it.
 **Cost.** A small file on each warden, a new command, and a new field in the directory.
 
 **Test.** `RestoreTest.cellsThatWereAddedOrRetiredSinceTheBackupAreFoundAgain`.
+
+**Fix, for that time.** While the roots are suspended or await wardens, no answer from the audit is complete, and commands exit so. A resume names the cells that it takes for all.
+After it, a cell that no surviving disk near the roots remembers cannot be known until one of its wardens calls. `LostDisksTest.aRestoreDoesNotVouchForCellsThatLackANewerOne` was expected to fail before.

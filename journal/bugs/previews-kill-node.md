@@ -10,7 +10,7 @@
 possible entries ran out of 150 MB and fitted in 330 MB. What can never fit gets 413, and what does not fit now 429. Two more ways came up in reading:
 aliases give a short text a vast diff, and a JSON list of digits a vast tree. Both are bounded now, and large bodies are read one at a time.
 
-**Still open.** Only those shapes were tried. An admin's or owner's own changes are not bounded, so that no preview can hold up a tightening.
+**Still open.** Only those shapes were tried. Admins' and owners' own changes [are bounded apart](large-change-kills-root.md).
 
 **Cost.** A node with 1 GB previews at most 7M characters, though one such preview of 16M used to succeed.
 

@@ -9,7 +9,8 @@
 **Fix.** `Gate.check` takes the parts of a label. A read names each table and its views. A write, `CREATE TABLE AS` and keyed state put the zone's own
 trail first.
 
-**Still open.** A write that reads several tables names them together, as `a + b`. `--source` finds a block by its first forbidden table only.
+**A second fix.** `--source` found a block by its first forbidden table only. It now matches every place that gave the record a label, also within `a + b` (`AuditEvent.isFrom`), so it finds old records too.
+`FlowCountsTest.aBlockIsFoundByEachForbiddenTableThatItRead` and `AuditCellTest` show it.
 
 **Cost.** None for a transfer that is allowed, but for one more check at each touch of keyed state.
 

@@ -1,0 +1,15 @@
+# add-roots-loss-suspends
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One root lost its disk during `add-roots`, and the control plane suspended as after a restore.
+
+**Cause.** The founding wanted a majority of five logs, and only three had ever existed.
+
+**Fix.** Logs are counted against the roster of the newest, if the larger group cannot have committed anything: an old root has not pledged to it, or most roots still have their pledges.
+
+**Not taken.** Always counting against the old roster. Five roots that were founded, committed on three disks and lost those would pass for whole.
+
+**Left.** If both surviving old roots have pledged and neither new one has, the two cases look alike, and the roots suspend.
+
+**Test.** `ColdStartTest.twoLogsOfThreeVouchWhileTheRootsGrowToFive`, which was expected to fail before, and the test after it.
