@@ -46,7 +46,7 @@ With the sender's wait taken out, `PeerMemoryTest` failed: the reader's copy lac
 
 ## What it does not cover
 
-The first send blocks its thread, also an event loop's. Two entries that lead to one server have two marks. What a peer got before this release, or while it was `stateless`, has none.
+The first send blocks its thread, also an event loop's. What a peer got outside the mesh has no mark. [Two entries for one server](bugs/two-entries-one-peer.md) and [a stateless past](bugs/peer-marks-start-empty.md) were mended later.
 
 ## Three ways in which a label lagged
 

@@ -4,6 +4,8 @@ import com.google.common.collect.Maps;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,6 +66,15 @@ final class MemoryRegistry implements Registry {
   public synchronized boolean mayBeOutdated(String key) {
     reach();
     return restored && !writtenSinceRestore.contains(key);
+  }
+
+  /** As the roots do it, who need not be reached. */
+  synchronized void raiseAll(Map<String, Label> raises) {
+    raises.forEach((key, label) -> labels.merge(key, label, Label::join));
+  }
+
+  synchronized void follow(Policy before, Policy after) {
+    raiseAll(PeerMarks.atChange(before, after, labels));
   }
 
   synchronized MemoryRegistry copy() {

@@ -5,12 +5,15 @@ import dev.pmesh.enforcer.spi.Leaseholder;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Timer;
 import java.util.TimerTask;
@@ -27,6 +30,7 @@ final class ScriptedControl implements AutoCloseable {
   private final MemoryRegistry registry = new MemoryRegistry(() -> this.granting);
   private volatile Policy policy;
   private volatile boolean granting = true;
+  private volatile boolean everObserved;
   private @Nullable Backup backup;
   private Policy resumed = Policy.EMPTY;
 
@@ -35,6 +39,7 @@ final class ScriptedControl implements AutoCloseable {
   ScriptedControl(Policy policy, Duration term) {
     this.policy = policy.inForce(policy.version(), Choices.NONE);
     this.term = term;
+    everObserved = PeerMarks.hasObservers(policy);
     TimerTask renew =
         new TimerTask() {
           @Override
@@ -53,8 +58,10 @@ final class ScriptedControl implements AutoCloseable {
     return registry;
   }
 
-  synchronized CompletableFuture<Void> apply(String text) {
-    publish(policy.next(text), policy.choices());
+  synchronized CompletableFuture<Void> apply(String text, Map<Label, List<String>> outdated) {
+    Policy next = policy.next(text).outdating(outdated);
+    registry.follow(policy, next);
+    publish(next, policy.choices());
     return drained();
   }
 
@@ -65,6 +72,9 @@ final class ScriptedControl implements AutoCloseable {
   }
 
   private void publish(Policy next, Choices choices) {
+    if (PeerMarks.hasObservers(next)) {
+      everObserved = true;
+    }
     policy = next.inForce(Math.max(policy.edition() + 1, next.version()), choices);
     grant();
   }
@@ -93,6 +103,8 @@ final class ScriptedControl implements AutoCloseable {
                 Math.max(0, categories) + IDS_SET_ASIDE,
                 Math.max(0, purposes) + IDS_SET_ASIDE)
             .rollBack(text);
+    registry.raiseAll(PeerMarks.lostRuns(from.policy));
+    registry.raiseAll(PeerMarks.lostRuns(resumed));
     publish(resumed, policy.choices());
   }
 
@@ -152,6 +164,11 @@ final class ScriptedControl implements AutoCloseable {
     @Override
     public Registry registry() {
       return registry;
+    }
+
+    @Override
+    public boolean everObserved() {
+      return everObserved;
     }
 
     @Override

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -67,7 +68,18 @@ public final class TestMesh implements AutoCloseable {
 
   /** The enforcer of a further instance of the service. */
   public Enforcer newEnforcer(String service) {
-    Enforcer enforcer = Enforcer.start(credentials(Role.SERVICE, service), control.link(), audit);
+    return startEnforcer(credentials(Role.SERVICE, service));
+  }
+
+  /** The same, as in a process of its own: it has none of the label of the others' process. */
+  public Enforcer newProcess(String service) {
+    return startEnforcer(
+        authority.issue(
+            new Identity(Role.SERVICE, service), dir.resolve("process-" + UUID.randomUUID())));
+  }
+
+  private Enforcer startEnforcer(Credentials service) {
+    Enforcer enforcer = Enforcer.start(service, control.link(), audit);
     enforcers.add(enforcer);
     return enforcer;
   }
@@ -100,7 +112,12 @@ public final class TestMesh implements AutoCloseable {
 
   /** Installs the next version. The result is the acknowledgement. */
   public CompletableFuture<Void> applyAsync(String policy) {
-    return control.apply(policy);
+    return control.apply(policy, Map.of());
+  }
+
+  /** As {@link #apply}, where a source has gained what a service's running processes may hold. */
+  public void applyOutdating(String policy, Label gained, String service) {
+    control.apply(policy, Map.of(gained, List.of(service))).join();
   }
 
   /** Withdraws a member's consent, and returns once every enforcer has drained. */

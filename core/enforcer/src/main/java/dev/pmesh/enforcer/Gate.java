@@ -433,6 +433,14 @@ public final class Gate {
     return peers.heldBy(policy(), peer);
   }
 
+  /**
+   * The same for a peer that the policy does not list, which only an observer can have sent
+   * anything. With no lease, it gives what was last known.
+   */
+  public Label heldByUnlisted(Target peer) {
+    return peers.heldByUnlisted(peer);
+  }
+
   /** What all work of this process carries, in a zone or not. The same object until it rises. */
   public Label floor() {
     return process.floor();

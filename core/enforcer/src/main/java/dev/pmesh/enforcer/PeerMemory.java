@@ -52,9 +52,13 @@ final class PeerMemory {
     /** Tells a copy from before a restore, whose marks the roots may have lost. */
     final long idsSetAside;
 
+    /** A later version may have brought marks with it, or a second entry for an address. */
+    final long version;
+
     Marks(Map<String, Label> labels, Policy heldBefore) {
       this.labels = labels;
       this.idsSetAside = heldBefore.idsSetAside();
+      this.version = heldBefore.version();
     }
   }
 
@@ -64,15 +68,24 @@ final class PeerMemory {
     private final long version;
     private final Label givesBack;
     private final Label entrusted;
+    private final Label entrustedByName;
+
+    boolean entrusts(Label label) {
+      return entrusted.covers(label) && entrustedByName.covers(label);
+    }
 
     private Holdings(Marks marks, Policy policy, Target peer) {
       Map<String, Label> labels = peer.under(policy).stateless() ? Map.of() : marks.labels;
       this.marks = marks;
       this.version = policy.version();
+      Map<String, Label> trusted = marks.idsSetAside == policy.idsSetAside() ? labels : Map.of();
+      String address = peer.address;
+      this.entrustedByName = PeerMarks.KNOWN.of(trusted, policy, peer.name());
       this.entrusted =
-          marks.idsSetAside == policy.idsSetAside()
-              ? PeerMarks.KNOWN.of(labels, policy, peer.name())
-              : Label.PUBLIC;
+          address == null
+              ? entrustedByName
+              : trusted.getOrDefault(
+                  PeerMarks.KNOWN.keyAt(policy, peer.name(), address), Label.PUBLIC);
       this.givesBack =
           policy
               .consent()
@@ -80,6 +93,10 @@ final class PeerMemory {
                   peer.name(),
                   PeerMarks.SENT
                       .of(labels, policy, peer.name())
+                      .join(
+                          address == null
+                              ? Label.PUBLIC
+                              : PeerMarks.SENT.at(labels, policy, address))
                       .join(policy.source(peer.name()).orElse(Label.PUBLIC)));
     }
   }
@@ -97,8 +114,9 @@ final class PeerMemory {
         read = true;
       }
       long arrived = HolderClock.nanos();
-      if (deadlineNanos - arrived <= 0
-          && !link.registry().isReserved(PeerMarks.CHANGE, copiedNanos)) {
+      if (marks.version < policy.version()
+          || (deadlineNanos - arrived <= 0
+              && !link.registry().isReserved(PeerMarks.CHANGE, copiedNanos))) {
         try {
           renewPast(arrived);
         } catch (RefusedException e) {
@@ -110,11 +128,20 @@ final class PeerMemory {
     return holdings(policy, peer).givesBack;
   }
 
+  /** See {@link Gate#heldByUnlisted}. */
+  Label heldByUnlisted(Target peer) {
+    if (!link.everObserved()) {
+      return Label.PUBLIC;
+    }
+    LeasedPolicy held = lease.held();
+    return held.valid() ? heldBy(held.policy(), peer) : holdings(held.policy(), peer).givesBack;
+  }
+
   /** Whether the label can go to the peer without anybody being told. Does not block. */
   boolean isEntrusted(Policy policy, Label label, Target peer) {
     return peer.role != Target.Role.PEER
         || peer.under(policy).stateless()
-        || holdings(policy, peer).entrusted.covers(label);
+        || holdings(policy, peer).entrusts(label.anonymous());
   }
 
   /** See {@link Gate#tryEntrust}. */
@@ -139,7 +166,12 @@ final class PeerMemory {
         load();
       }
       if (!isEntrusted(policy, label, peer)) {
-        announce(policy, label, peer.name());
+        if (needsNotice(policy, label, peer)) {
+          announce(policy, label, peer);
+        } else {
+          raise(PeerMarks.SENT, policy, label, peer);
+          raise(PeerMarks.KNOWN, policy, label, peer);
+        }
         load();
       }
     } finally {
@@ -147,9 +179,26 @@ final class PeerMemory {
     }
   }
 
-  private void announce(Policy policy, Label label, String peer) {
-    String known = PeerMarks.KNOWN.key(policy, peer);
-    List<?> rise = List.of(known, label, policy.idsSetAside());
+  /** A new address of a known peer is news only to those who can reach it under another entry. */
+  private boolean needsNotice(Policy policy, Label label, Target peer) {
+    return peer.address == null
+        || !holdings(policy, peer).entrustedByName.covers(label)
+        || PeerMarks.mayShare(policy, peer.name(), peer.address);
+  }
+
+  private static List<String> keys(PeerMarks mark, Policy policy, Target peer) {
+    String byName = mark.key(policy, peer.name());
+    return peer.address == null
+        ? List.of(byName)
+        : List.of(byName, mark.keyAt(policy, peer.name(), peer.address));
+  }
+
+  private void raise(PeerMarks mark, Policy policy, Label label, Target peer) {
+    keys(mark, policy, peer).forEach(key -> registry().raise(key, label));
+  }
+
+  private void announce(Policy policy, Label label, Target peer) {
+    List<?> rise = List.of(keys(PeerMarks.KNOWN, policy, peer), label, policy.idsSetAside());
     BooleanSupplier heard = unheard.get(rise);
     if (heard == null) {
       heard = giveNotice(policy, label, peer);
@@ -158,13 +207,13 @@ final class PeerMemory {
     if (!heard.getAsBoolean()) {
       throw new RefusedException(RefusedException.Reason.NO_CONTROL);
     }
-    registry().raise(known, label);
+    raise(PeerMarks.KNOWN, policy, label, peer);
     unheard.remove(rise);
   }
 
-  private BooleanSupplier giveNotice(Policy policy, Label label, String peer) {
+  private BooleanSupplier giveNotice(Policy policy, Label label, Target peer) {
     Registry registry = registry();
-    registry.raise(PeerMarks.SENT.key(policy, peer), label);
+    raise(PeerMarks.SENT, policy, label, peer);
     // If this fails, another sender has changed the value since the rise, which does as well.
     registry.compareAndSet(
         PeerMarks.CHANGE,
@@ -192,9 +241,13 @@ final class PeerMemory {
   }
 
   private synchronized void renewPast(long nanos) {
-    if (deadlineNanos - nanos <= 0) {
+    if (deadlineNanos - nanos <= 0 || isOfOlderVersion()) {
       renew();
     }
+  }
+
+  private boolean isOfOlderVersion() {
+    return marks.version < lease.held().policy().version();
   }
 
   private synchronized void renew() {
@@ -202,7 +255,7 @@ final class PeerMemory {
     Duration age = notice.dividedBy(2 * RENEWALS_A_NOTICE);
     long asked = HolderClock.nanos();
     byte[] latest = registry().get(PeerMarks.CHANGE, age).orElse(null);
-    if (!Arrays.equals(latest, change)) {
+    if (!Arrays.equals(latest, change) || isOfOlderVersion()) {
       load();
       change = latest;
     }

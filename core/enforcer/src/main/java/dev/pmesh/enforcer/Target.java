@@ -1,6 +1,9 @@
 package dev.pmesh.enforcer;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -18,10 +21,22 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
     PEER
   }
 
+  private static final int MOST_ADDRESSES = 1024;
+
   private final String service;
   private final String name;
   final int nameHash;
   final Role role;
+
+  /** Where a peer was reached, if that is known. */
+  final @Nullable String address;
+
+  private final Supplier<LoadingCache<String, Target>> byAddress =
+      Suppliers.memoize(
+          () ->
+              CacheBuilder.newBuilder()
+                  .maximumSize(MOST_ADDRESSES)
+                  .build(CacheLoader.from(this::reachedAt)));
   private final Supplier<Target> store = Suppliers.memoize(() -> as(Role.STORE));
   private final Supplier<Target> exit = Suppliers.memoize(() -> as(Role.EXIT));
   private final Supplier<Target> peer = Suppliers.memoize(() -> as(Role.PEER));
@@ -33,10 +48,12 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   private final Target named;
 
   Target(String service, String name) {
-    this(service, name, Role.ANY, null);
+    this(service, name, Role.ANY, null, null);
   }
 
-  private Target(String service, String name, Role role, @Nullable Target named) {
+  private Target(
+      String service, String name, Role role, @Nullable Target named, @Nullable String address) {
+    this.address = address;
     this.service = service;
     this.role = role;
     this.named = named == null ? this : named;
@@ -63,8 +80,17 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
     return named.peer.get();
   }
 
+  /** The peer at this {@code net:ADDRESS:PORT}, to which other names may lead too. */
+  public Target asPeerAt(String address) {
+    return named.byAddress.get().getUnchecked(address);
+  }
+
+  private Target reachedAt(String address) {
+    return new Target(service, name, Role.PEER, this, address);
+  }
+
   private Target as(Role found) {
-    return new Target(service, name, found, this);
+    return new Target(service, name, found, this, null);
   }
 
   @Override

@@ -3,9 +3,9 @@ package dev.pmesh.enforcer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -119,20 +119,43 @@ class PeerLabelsTest {
   }
 
   @Test
-  void aPeerThatWasStatelessWhenItWasSentAFaith() {
+  void aPeerThatBeginsToRememberHoldsAllThatItWasEverAllowedUntilItIsEmptied() {
     send(religion, "model");
-    mesh.apply(POLICY.replace(", stateless: true", ""));
-    Label held = heldBy("model");
-    ExpectedFailure.of("peer-marks-start-empty", () -> assertThat(held).isNotEqualTo(Label.PUBLIC));
+    assertThat(heldBy("cache-2")).isEqualTo(Label.PUBLIC);
+    mesh.apply(POLICY.replace("[matchmaking], stateless: true", "[ads], stateless: true"));
+    mesh.apply(POLICY.replace("[matchmaking], stateless: true", "[ads]"));
+    assertThat(mesh.policy().categories(heldBy("model"))).contains("religion");
+    assertThat(heldBy("cache-2")).isEqualTo(Label.PUBLIC);
+
+    mesh.apply(POLICY.replace("stateless: true", "emptied: 1"));
+    assertThat(heldBy("model")).isEqualTo(Label.PUBLIC);
   }
 
   @Test
-  void twoEntriesThatLeadToOneServer() {
-    String entry = "  \"net:%s:6379\": {kind: sink, purposes: [matchmaking]}\n";
-    mesh.apply(POLICY + entry.formatted("localhost") + entry.formatted("127.0.0.1"));
-    send(religion, "net:localhost:6379");
-    assertThat(heldBy("net:localhost:6379")).isEqualTo(religion);
-    Label held = heldBy("net:127.0.0.1:6379");
-    ExpectedFailure.of("two-entries-one-peer", () -> assertThat(held).isEqualTo(religion));
+  void aNewEntryUnderAStatelessPrefixStartsWithWhatThatAdmitted() {
+    String prefix =
+        POLICY + "  \"gpu-*\": {kind: sink, purposes: [matchmaking], stateless: true}\n";
+    mesh.apply(prefix);
+    send(religion, "gpu-1");
+    mesh.apply(prefix + "  gpu-1: {kind: sink, purposes: [matchmaking]}\n");
+    assertThat(mesh.policy().categories(heldBy("gpu-1"))).contains("religion");
+    assertThat(heldBy("gpu-2")).isEqualTo(Label.PUBLIC);
+  }
+
+  @Test
+  void aServerKeepsItsMarkUnderANewNameUntilTheOldEntryIsEmptied() {
+    String entry = "  \"net:%s:6379\": {kind: sink, purposes: [matchmaking]%s}\n";
+    mesh.apply(POLICY + entry.formatted("old", ""));
+    for (String address : List.of("net:10.0.0.1:6379", "net:10.0.0.2:6379")) {
+      Target peer = writer.target("net:old:6379").asPeerAt(address);
+      writer.begin(writer.open(religion, "test", null), peer).close();
+    }
+    mesh.apply(POLICY + entry.formatted("new", ""));
+    Target renamed = reader.target("net:new:6379");
+    assertThat(reader.heldBy(renamed.asPeerAt("net:10.0.0.2:6379"))).isEqualTo(religion);
+    assertThat(reader.heldBy(renamed.asPeerAt("net:10.0.0.3:6379"))).isEqualTo(Label.PUBLIC);
+
+    mesh.apply(POLICY + entry.formatted("new", "") + entry.formatted("old", ", emptied: 1"));
+    assertThat(reader.heldBy(renamed.asPeerAt("net:10.0.0.2:6379"))).isEqualTo(Label.PUBLIC);
   }
 }

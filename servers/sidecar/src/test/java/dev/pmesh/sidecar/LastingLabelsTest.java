@@ -22,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A label lasts as long as its data can: in the program, on a connection, and past a sidecar. */
@@ -86,7 +87,7 @@ class LastingLabelsTest extends Scenario {
     if (sidecar != null) {
       sidecar.close();
     }
-    sidecar = rig.keep(new Sidecar(mesh.newEnforcer(service), owner));
+    sidecar = rig.keep(new Sidecar(mesh.newProcess(service), owner));
     uri = URI.create("https://127.0.0.1:" + sidecar.serveHttp(Rig.ANY_PORT, port));
     client = MeshHttpClient.newBuilder(gateway).service(service, uri).build();
   }
@@ -223,17 +224,51 @@ class LastingLabelsTest extends Scenario {
   }
 
   @Test
-  void rootsThatAreRestoredBetweenTwoSidecarsForgetTheRun() throws Exception {
+  void aProgramKeepsItsLabelThroughARestoreBetweenTwoSidecars() throws Exception {
     mesh.backUpControl();
     startSidecar("scorer");
     assertThat(post("faith", "/", "quaker")).isEqualTo("quaker [religion]");
     sidecar.close();
     mesh.restoreControl(POLICY);
 
-    String outcome = tellAdsUnderANewSidecar();
-    assertThat(outcome).matches("(told|PERMISSION_DENIED) .*");
-    ExpectedFailure.of(
-        "roots-forget-a-run", () -> assertThat(outcome).startsWith("PERMISSION_DENIED"));
+    assertThat(tellAdsUnderANewSidecar()).startsWith("PERMISSION_DENIED");
+
+    sidecar.close();
+    startProgram();
+    mesh.apply(scorer(", stateless: true, emptied: 1"));
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("told []");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        ", stateless: true|, stateless: true, emptied: 1",
+        ", stateless: true|''",
+        "''|, stateless: true"
+      })
+  void aProgramKeepsItsLabelThoughItsEntryChangesUnderASidecar(String first, String then)
+      throws Exception {
+    mesh.apply(scorer(first + ", emptied: 0"));
+    startSidecar("scorer");
+    assertThat(post("faith", "/", "quaker")).startsWith("quaker");
+    mesh.apply(scorer(then));
+    assertThat(post("faith", "/", "quaker")).startsWith("quaker");
+    assertThat(tellAdsUnderANewSidecar()).startsWith("PERMISSION_DENIED");
+  }
+
+  @Test
+  void aProgramKeepsWhatItsSourceHasGainedUnderItsNextSidecar() throws Exception {
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("told []");
+    mesh.applyOutdating(POLICY, mesh.label("religion"), "scorer");
+    assertThat(tellAdsUnderANewSidecar()).startsWith("PERMISSION_DENIED");
+
+    startProgram();
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("told []");
+  }
+
+  private static String scorer(String options) {
+    return POLICY.replace("[matchmaking], stateless: true}", "[matchmaking]" + options + "}");
   }
 
   @Test

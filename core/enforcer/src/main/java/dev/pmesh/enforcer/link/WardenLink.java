@@ -70,6 +70,7 @@ public final class WardenLink implements ControlLink {
   private volatile List<String> roots = List.of();
   private volatile Lease lease = new Lease(Position.getDefaultInstance(), HolderClock.nanos());
   private long revision;
+  private volatile boolean everObserved;
   private boolean running = true;
 
   /** {@code seeds} are the {@code host:port} of some control nodes. */
@@ -193,6 +194,11 @@ public final class WardenLink implements ControlLink {
     leaseChannels.close();
   }
 
+  @Override
+  public boolean everObserved() {
+    return everObserved;
+  }
+
   private boolean isInUse(String address) {
     return lines.inUse().contains(address);
   }
@@ -200,6 +206,7 @@ public final class WardenLink implements ControlLink {
   private void learn(Directory directory) {
     if (directory.getRevision() > revision) {
       revision = directory.getRevision();
+      everObserved = directory.getObserved();
       roots = Directories.addresses(Directories.roots(directory));
       choice.update(Directories.activeCells(directory));
       // Later, because the holder may be in the middle of a call to its grantors.

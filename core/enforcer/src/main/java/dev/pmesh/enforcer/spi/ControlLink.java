@@ -26,6 +26,11 @@ public interface ControlLink extends AutoCloseable {
     return Duration.ZERO;
   }
 
+  /** Whether any version has let a service only observe, and so send to unlisted peers. */
+  default boolean everObserved() {
+    return false;
+  }
+
   /** Commits members' choices, and blocks until they are fenced. */
   default void choose(List<Choice> choices) {
     throw new UnsupportedOperationException("this link cannot change consent");

@@ -223,9 +223,20 @@ public final class Exits implements AutoCloseable {
 
   /** Starts a hand-over that closing its channel aborts, or throws the outcome of its denial. */
   public static HandOver begin(Zone zone, String sink, Closeable channel) {
+    return begin(zone, sink, null, channel);
+  }
+
+  /** The same for a peer that was reached at this address, if that is known. */
+  public static HandOver begin(
+      Zone zone, String sink, @Nullable String address, Closeable channel) {
+    Target target = target(zone, sink);
     return admitted(
         HandOver.begin(
-            zone.gate(), zone, zone.label(), target(zone, sink), stuck -> shut(channel)));
+            zone.gate(),
+            zone,
+            zone.label(),
+            address == null ? target : target.asPeerAt(address),
+            stuck -> shut(channel)));
   }
 
   /** A prefix of tables or topics can match an exit's name by chance, and must not open it. */

@@ -166,8 +166,11 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
         gate == null
             ? null
             : under(gate.lastPolicy()).or(() -> Exits.observed(gate, name)).orElse(null);
-    return gate == null || sink == null
-        ? Label.PUBLIC
+    if (gate == null) {
+      return Label.PUBLIC;
+    }
+    return sink == null
+        ? gate.heldByUnlisted(gate.target(name).asPeer())
         : gate.heldBy(gate.target(sink).asPeer()).join(mayRemember(gate.policy()));
   }
 

@@ -143,7 +143,7 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
               + ", which may not go there. "
               + ifUnsure);
     }
-    return Exits.begin(sender, sink, socket);
+    return Exits.begin(sender, sink, replies.address(), socket);
   }
 
   /** A logger's event may hold more than its zone, and has been checked only for the log. */

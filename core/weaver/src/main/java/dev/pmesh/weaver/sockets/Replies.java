@@ -15,6 +15,7 @@ import dev.pmesh.weaver.files.Contents;
 import java.io.Closeable;
 import java.net.SocketException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ public final class Replies {
     this.listing = listing;
   }
 
+  /** A connection's second name, if it has one. */
+  @Nullable String address() {
+    return unsure.names.size() > 1 ? unsure.names.get(1) : null;
+  }
+
   /** This thread has read for itself. Throws a {@link FlowException} if it may not go on. */
   public void toThisThread() {
     arrived((gate, label, from) -> Contents.gain(label, from));
@@ -68,12 +74,23 @@ public final class Replies {
     } catch (FlowException denied) {
       Exits.shut(socket);
       throw Sockets.withCause(
-          new SocketException("cannot read from " + sink + ": " + denied.getMessage()), denied);
+          new SocketException(
+              "cannot read from "
+                  + Objects.requireNonNullElse(sink, unsure.names.get(0))
+                  + ": "
+                  + denied.getMessage()),
+          denied);
     }
   }
 
   private interface Receiver {
     void raise(Gate gate, Label label, String from);
+  }
+
+  private Target peerOf(Gate gate, String name) {
+    String address = address();
+    Target named = gate.target(name);
+    return address == null ? named.asPeer() : named.asPeerAt(address);
   }
 
   private void arrived(Receiver receiver) {
@@ -87,23 +104,23 @@ public final class Replies {
     String from =
         listing.under(policy).or(() -> Exits.observed(gate, unsure.names.get(0))).orElse(sink);
     sink = from;
-    Target peer = from == null ? null : gate.target(from).asPeer();
-    if (from == null
-        || peer == null
-        || (peer.under(policy).stateless() && policy.source(from).isEmpty())) {
+    Target peer = peerOf(gate, from == null ? unsure.names.get(0) : from);
+    Label label;
+    if (from == null || (peer.under(policy).stateless() && policy.source(from).isEmpty())) {
       if (unleased) {
         // A later version may have listed it, or taken its word of stateless away.
         gate.raiseFloorOnceLeased(unsure);
       }
-      return;
+      label = from == null ? gate.heldByUnlisted(peer) : Label.PUBLIC;
+    } else {
+      label = gate.heldBy(peer);
     }
-    Label label = gate.heldBy(peer);
     if (!Exits.isPublic(label)) {
-      Denial denial = gate.tryCheck(label, gate.self(), from, zone == null ? "" : zone.id());
+      Denial denial = gate.tryCheck(label, gate.self(), peer.name(), zone == null ? "" : zone.id());
       if (denial != null) {
         throw Exits.outcome(denial);
       }
-      receiver.raise(gate, label, from);
+      receiver.raise(gate, label, peer.name());
     }
   }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The open bugs of what comes back from a peer or a file. */
+/** What comes back from a peer or a file, with the bugs that are still open. */
 @EnabledOnOs(OS.LINUX)
 class ExitsOpenBugsTest {
   private static final String ADDRESS = "127.0.0.1";
@@ -69,7 +69,7 @@ class ExitsOpenBugsTest {
     app.withFaith(call("localhost"));
     assertHasAFaith(app.labelAfter(call("localhost")));
     Label back = app.labelAfter(call(ADDRESS));
-    ExpectedFailure.of("two-entries-one-peer", () -> assertHasAFaith(back));
+    assertHasAFaith(back);
   }
 
   @Test
@@ -78,7 +78,7 @@ class ExitsOpenBugsTest {
     app.withFaith(call(ADDRESS));
     app.mesh.apply(GuardedProcess.policy(entry, "matchmaking"));
     Label back = app.labelAfter(call(ADDRESS));
-    ExpectedFailure.of("peer-marks-start-empty", () -> assertHasAFaith(back));
+    assertHasAFaith(back);
   }
 
   @Test
@@ -88,8 +88,10 @@ class ExitsOpenBugsTest {
     app.withFaith(() -> new ProcessBuilder("echo", FAITH).start().waitFor());
     assertHasAFaith(app.labelAfter(read));
     app.mesh.apply(GuardedProcess.policy());
+    assertThat(app.labelAfter(() -> new ProcessBuilder("true").start().getInputStream().read()))
+        .isEqualTo(Label.PUBLIC);
     Label back = app.labelAfter(read);
-    ExpectedFailure.of("observed-exit-launders", () -> assertHasAFaith(back));
+    assertHasAFaith(back);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.pmesh.protocol.internal.lease.Drift;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.Inventory;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.internal.link.Traces;
 import dev.pmesh.protocol.wire.Ages;
 import dev.pmesh.protocol.wire.Approval;
@@ -396,6 +397,10 @@ public final class Ledger {
       records.assumeSent(view.policy);
       records.assumeSent(next);
       Memory.noteResume(directory, next);
+    }
+    records.follow(view.policy, next);
+    if (PeerMarks.hasObservers(view.policy) || PeerMarks.hasObservers(next)) {
+      directory.setObserved(true);
     }
     history = history.with(version, edition);
     approvals.clear();

@@ -1,6 +1,8 @@
 package dev.pmesh.control.ledger;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import dev.pmesh.policy.Policy;
@@ -53,13 +55,31 @@ final class Records {
 
   /** Raises may be lost, so each peer counts as having been sent all that a policy allowed. */
   void assumeSent(Policy policy) {
-    PeerMarks.atMost(policy)
-        .forEach(
-            (key, label) -> {
-              ByteString most = ByteString.copyFrom(label.encode());
-              store(labels, key, join(labels.getOrDefault(key, most), most));
-            });
+    raiseAll(PeerMarks.atMost(policy));
+    raiseAll(PeerMarks.lostRuns(policy));
     store(values, PeerMarks.CHANGE, ByteString.copyFromUtf8(policy.toString()));
+  }
+
+  /** Gives the peers that begin to remember their first marks. */
+  void follow(Policy before, Policy after) {
+    var unnoted =
+        RegistryRequest.newBuilder()
+            .setKey(PeerMarks.UNNOTED.prefix())
+            .setLabels(Empty.getDefaultInstance());
+    Map<String, ByteString> known = read(unnoted.build()).getLabelsMap();
+    raiseAll(
+        PeerMarks.atChange(
+            before,
+            after,
+            Maps.transformValues(known, label -> Label.decode(label.toByteArray()))));
+  }
+
+  private void raiseAll(Map<String, Label> raises) {
+    raises.forEach(
+        (key, label) -> {
+          ByteString most = ByteString.copyFrom(label.encode());
+          store(labels, key, join(labels.getOrDefault(key, most), most));
+        });
   }
 
   List<String> valueKeys(String prefix) {

@@ -77,6 +77,9 @@ final class Intake implements AutoCloseable {
     public @Nullable Denial admit(Zone zone, Label label) {
       Held own = own();
       try {
+        if (past != null && !past.isCurrent()) {
+          past.raise(all.admitted, withNoToken.admitted);
+        }
         if (own.admitted.covers(kindOf(label))) {
           return null;
         }
@@ -140,7 +143,7 @@ final class Intake implements AutoCloseable {
       return denial;
     }
     Label kind = kindOf(label);
-    if (past != null && (own == withNoToken || !all.admitted.covers(kind)) && isStateless()) {
+    if (past != null && (own == withNoToken || !all.admitted.covers(kind))) {
       past.raise(kind, own == withNoToken ? kind : Label.PUBLIC);
     }
     all.admit(kind);
@@ -148,7 +151,7 @@ final class Intake implements AutoCloseable {
     return null;
   }
 
-  /** The roots keep the label of any other service anyway. */
+  /** The peers' marks have the label of any other service. */
   private boolean isStateless() {
     return gate.self().under(gate.lastPolicy()).stateless();
   }
@@ -182,7 +185,7 @@ final class Intake implements AutoCloseable {
   private void renew() {
     try {
       recall();
-      if (past != null && isStateless() && !all.admitted.equals(Label.PUBLIC)) {
+      if (past != null) {
         past.raise(all.admitted, withNoToken.admitted);
       }
     } catch (RefusedException leftToTheNextTime) {

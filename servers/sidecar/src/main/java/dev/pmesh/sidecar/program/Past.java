@@ -6,8 +6,10 @@ import com.google.common.base.Preconditions;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,29 +27,56 @@ final class Past {
   private static final int LISTS = 256;
   private static final int ENTRIES = 64;
 
-  /** Both labels leave out their members. */
-  record Entry(long program, Label all, Label withNoToken) {}
+  /**
+   * Both labels leave out their members.
+   *
+   * @param emptied the policy's count when it was written; a higher one has ended the run
+   * @param firstVersion the policy's, under the run's first sidecar
+   */
+  record Entry(long program, int emptied, long firstVersion, Label all, Label withNoToken) {}
 
+  private final Gate gate;
   private final Registry registry;
   private final long program;
   private final String key;
+  private volatile int writtenUnder = -1;
 
   /** Takes a name that no other run of the service's program has. */
-  Past(Registry registry, String service, String run) {
-    this.registry = registry;
+  Past(Gate gate, String run) {
+    this.gate = gate;
+    this.registry = gate.registry();
     this.program = Hashing.sha256().hashString(run, UTF_8).asLong();
-    this.key = "sidecars/runs/" + Math.floorMod(program, LISTS) + "/" + service;
+    this.key = "sidecars/runs/" + Math.floorMod(program, LISTS) + "/" + gate.self().name();
   }
 
   Entry read() {
     return ownIn(decode(registry.get(key).orElse(null)));
   }
 
+  /** For a program that is running: a restore of the roots may have lost some of what it got. */
+  void assumeLost() {
+    Label lost =
+        PeerMarks.LOST.of(
+            registry.labels(PeerMarks.LOST.prefix()), gate.lastPolicy(), gate.self().name());
+    raise(lost, lost);
+  }
+
+  /** Whether the next sidecar would still believe what this one wrote last. */
+  boolean isCurrent() {
+    return writtenUnder >= emptied();
+  }
+
+  private int emptied() {
+    return PeerMarks.emptied(gate.lastPolicy().rules(), gate.self().name());
+  }
+
   private Entry ownIn(List<Entry> entries) {
+    int emptied = emptied();
     return entries.stream()
-        .filter(each -> each.program == program)
+        .filter(each -> each.program == program && each.emptied >= emptied)
         .findFirst()
-        .orElse(new Entry(program, Label.PUBLIC, Label.PUBLIC));
+        .orElse(
+            new Entry(program, emptied, gate.lastPolicy().version(), Label.PUBLIC, Label.PUBLIC));
   }
 
   /** Returns once the roots have at least these labels. */
@@ -56,6 +85,8 @@ final class Past {
         old ->
             new Entry(
                 program,
+                old.emptied,
+                old.firstVersion,
                 old.all.join(all.withoutSubjects()),
                 old.withNoToken.join(withNoToken.withoutSubjects())));
   }
@@ -68,16 +99,18 @@ final class Past {
   private void change(UnaryOperator<Entry> how) {
     byte[] stored;
     List<Entry> entries;
+    Entry own;
     do {
       stored = registry.get(key).orElse(null);
       entries = decode(stored);
-      Entry own = how.apply(ownIn(entries));
+      own = how.apply(ownIn(entries));
       if (entries.stream().limit(ENTRIES / 2).anyMatch(own::equals)) {
-        return;
+        break;
       }
       entries.removeIf(each -> each.program == program);
       entries.add(0, own);
     } while (!registry.compareAndSet(key, stored, encode(entries)));
+    writtenUnder = own.emptied;
   }
 
   private static byte[] encode(List<Entry> entries) {
@@ -85,6 +118,8 @@ final class Past {
     out.writeByte(FORMAT);
     for (Entry entry : entries.subList(0, Math.min(entries.size(), ENTRIES))) {
       out.writeLong(entry.program);
+      out.writeInt(entry.emptied);
+      out.writeLong(entry.firstVersion);
       for (byte[] label : List.of(entry.all.encode(), entry.withNoToken.encode())) {
         out.writeInt(label.length);
         out.write(label);
@@ -99,7 +134,7 @@ final class Past {
       ByteBuffer in = ByteBuffer.wrap(stored);
       Preconditions.checkState(in.get() == FORMAT, "a later release has written %s", key);
       while (in.hasRemaining()) {
-        entries.add(new Entry(in.getLong(), label(in), label(in)));
+        entries.add(new Entry(in.getLong(), in.getInt(), in.getLong(), label(in), label(in)));
       }
     }
     return entries;

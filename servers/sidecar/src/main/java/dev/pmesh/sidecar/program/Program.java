@@ -99,15 +99,17 @@ public final class Program implements Closeable {
   }
 
   private @Nullable Past pastOf(Owner owner, Policy policy) {
-    String service = gate.self().name();
     String run = owner.run();
     if (run == null) {
       return null;
     }
-    Past past = new Past(gate.registry(), service, PeerMarks.SENT.key(policy, service) + " " + run);
-    if (gate.self().under(policy).stateless() && owner.hasYetToStart()) {
+    Past past = new Past(gate, run);
+    if (owner.hasYetToStart()) {
       past.clear();
+    } else {
+      past.assumeLost();
     }
+    gate.raiseFloor(policy.lackedBy(gate.self().name(), past.read().firstVersion()));
     return past;
   }
 
