@@ -74,11 +74,9 @@ public record AuditEvent(
     return kind == Kind.OBSERVED && trail.isEmpty();
   }
 
-  /** Whether this is its source, one of several that are named together, or gave it a label. */
+  /** Whether this is its source, one of several that are named together, or in its trail. */
   public boolean isFrom(String name) {
-    return Stream.concat(
-            Stream.of(source),
-            trail.stream().filter(entry -> !entry.label().equals(Label.PUBLIC)).map(Entry::origin))
+    return Stream.concat(Stream.of(source), trail.stream().map(Entry::origin))
         .anyMatch(
             origin -> origin.equals(name) || Splitter.on(" + ").splitToList(origin).contains(name));
   }

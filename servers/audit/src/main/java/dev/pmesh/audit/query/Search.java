@@ -51,7 +51,7 @@ public final class Search {
     return id.matches("|0|[1-9][0-9]*") ? name : StampedChoices.destination(Members.refusalKey(id));
   }
 
-  /** From there, or with a part of its label from there. */
+  /** From there, or with that place in its trail. */
   public Search source(@Nullable String name) {
     return with(name, SearchRequest.Builder::setSource);
   }

@@ -35,7 +35,7 @@ final class Filters {
   @Option(
       names = "--source",
       paramLabel = "NAME",
-      description = "From this service, topic or table, or with a label that came from it.")
+      description = "From this service, topic or table, or with it in the trail.")
   private @Nullable String source;
 
   @Option(names = "--service", paramLabel = "NAME", description = "Recorded by this service.")
