@@ -1,9 +1,12 @@
 package dev.pmesh.audit;
+import dev.pmesh.audit.store.DamageException;
+import dev.pmesh.audit.store.Disk;
 
 import static dev.pmesh.audit.Samples.batch;
 import static dev.pmesh.audit.Samples.contents;
 import static dev.pmesh.audit.Samples.store;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.CheckedBatch;
@@ -90,6 +93,21 @@ class RetentionTest {
     restart();
     run(LONGER);
     assertThat(keptAt(KEPT.toMillis() + 8000)).containsExactly(late);
+  }
+
+  @Test
+  void aSegmentWhoseIndexHasDecayedExpiresAllTheSame() throws IOException {
+    closedSegment(100);
+    run(LONGER);
+    String index = "000000000001.idx";
+    try (Disk.File file = disk.open(index)) {
+      for (int at = 0; at < file.size(); at += 16) {
+        disk.flip(index, at);
+      }
+    }
+    assertThatThrownBy(() -> keptAt(FAR_AHEAD)).isInstanceOf(DamageException.class);
+    assertThat(keptAt(FAR_AHEAD)).isEmpty();
+    assertThat(store.damaged()).isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.internal.link.RevocationLists;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
@@ -27,31 +29,31 @@ class RevokedNodeTest extends Restores {
       plane.admin.apply(Policies.LOOSE);
       Credentials stolen = plane.credentials(Role.ADMIN, "eve");
       Revocations added = RevocationLists.of(stolen.certificate());
-      plane.node("c2").kill();
-      var awaited = new LinkedBlockingQueue<RevokeProgress>();
-      var done =
-          CompletableFuture.runAsync(() -> plane.admin.revoke(added, Set.of(), awaited::add));
-      await()
-          .atMost(Plane.LONG)
-          .until(
-              () ->
-                  done.isDone()
-                      || awaited.stream()
-                          .anyMatch(
-                              step ->
-                                  step.getFence().getFenced()
-                                      && step.getStoresList().equals(List.of("c2"))));
-      assertThat(done).isNotDone();
+      Future<?> done = revokeUntilOnlyC2IsAwaited(plane, stolen);
       plane.admin.revoke(added, Set.of("c2"), step -> {});
 
       plane.start("c2");
-      done.join();
+      done.get();
       plane.roots.forEach(root -> plane.node(root).kill());
       plane.start("c2");
       assertThat(plane.status("c2").getReachable()).isTrue();
       AdminClient thief =
           plane.own(new AdminClient(stolen, List.of(plane.address("c2")), Duration.ofSeconds(5)));
       assertThatThrownBy(thief::describe).isInstanceOf(StatusRuntimeException.class);
+    }
+  }
+
+  @Test
+  void aRevocationIsFencedThoughALaterVersionIsNot() throws Exception {
+    try (Plane plane = new Plane(dir, 3, FenceFaults.SHORT_TERM, FenceFaults.ENDLESS)) {
+      plane.admin.apply(Policies.LOOSE);
+      Child sender = FenceFaults.senderWithReserve(plane);
+      Future<?> done = revokeUntilOnlyC2IsAwaited(plane, plane.credentials(Role.ADMIN, "eve"));
+      sender.pause();
+      plane.admin.commit(Policies.TIGHT);
+      plane.start("c2");
+      done.get();
+      assertThat(plane.admin.status().getFenced()).isLessThan(2);
     }
   }
 
@@ -71,5 +73,24 @@ class RevokedNodeTest extends Restores {
       assertThat(plane.own(new AdminClient(admin, given, Plane.LONG)).version()).isOne();
       assertThat(Revoked.has(RevocationLists.key(stolen.certificate()))).isTrue();
     }
+  }
+
+  private static Future<?> revokeUntilOnlyC2IsAwaited(Plane plane, Credentials stolen) {
+    Revocations added = RevocationLists.of(stolen.certificate());
+    plane.node("c2").kill();
+    var awaited = new LinkedBlockingQueue<RevokeProgress>();
+    var done = CompletableFuture.runAsync(() -> plane.admin.revoke(added, Set.of(), awaited::add));
+    await()
+        .atMost(Plane.LONG)
+        .until(
+            () ->
+                done.isDone()
+                    || awaited.stream()
+                        .anyMatch(
+                            step ->
+                                step.getFence().getFenced()
+                                    && step.getStoresList().equals(List.of("c2"))));
+    assertThat(done).isNotDone();
+    return done;
   }
 }

@@ -328,6 +328,7 @@ public final class AdminClient implements AutoCloseable {
     long end = System.nanoTime() + forFences.toNanos();
     RevokeRequest request = RevokeRequest.newBuilder().setAdded(added).build();
     RevokeProgress step = everLonger(QUICK, admin -> admin.revoke(request));
+    RevokeRequest again = RevokeRequest.newBuilder().setEdition(step.getEdition()).build();
     while (!step.getFence().getFenced() || !excused.containsAll(step.getStoresList())) {
       progress.accept(step);
       if (System.nanoTime() - end > 0) {
@@ -340,7 +341,7 @@ public final class AdminClient implements AutoCloseable {
             .asRuntimeException();
       }
       Uninterruptibles.sleepUninterruptibly(ONE_ROUND.dividedBy(2));
-      step = everLonger(QUICK, admin -> admin.revoke(RevokeRequest.getDefaultInstance()));
+      step = everLonger(QUICK, admin -> admin.revoke(again));
     }
   }
 

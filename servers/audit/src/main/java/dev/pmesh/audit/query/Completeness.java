@@ -3,7 +3,10 @@ package dev.pmesh.audit.query;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableSortedMap;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.Member;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -24,6 +27,15 @@ public record Completeness(Map<String, String> unreached) {
   /** True if every warden of every cell answered. */
   public boolean complete() {
     return unreached.isEmpty();
+  }
+
+  /** Whether each confirmed record of these cells is on a warden that answered. It is on two. */
+  public boolean hasAllOf(List<Cell> cells) {
+    return cells.stream()
+        .allMatch(
+            cell ->
+                cell.wardens().stream().map(Member::name).filter(unreached::containsKey).count()
+                    <= 1);
   }
 
   /** The completeness of two answers taken together. */

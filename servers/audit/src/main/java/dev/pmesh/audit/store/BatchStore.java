@@ -224,6 +224,9 @@ public final class BatchStore implements Closeable {
    * wall clock, and this warden must also have run for that long with them.
    */
   public void expireNext(long wallMillis, Duration retention) throws IOException {
+    if (damaged()) {
+      recount();
+    }
     for (Segment segment : closedSegments()) {
       long newestMillis = segment.index().times().agesFromMillis();
       if (newestMillis < wallMillis - retention.toMillis()

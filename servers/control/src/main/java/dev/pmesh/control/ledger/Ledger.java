@@ -35,6 +35,7 @@ import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -106,6 +107,7 @@ public final class Ledger {
   private long rosterIndex;
   private long settled;
   private long branch;
+  private long backedUpMillis;
   private volatile ByteString sealKey;
   private volatile View view;
 
@@ -121,6 +123,7 @@ public final class Ledger {
     rosterIndex = state.getRosterIndex();
     settled = state.getSettled();
     branch = Seeds.branch(state);
+    backedUpMillis = state.getBackedUpMillis();
     sealKey = state.getSealKey();
     view =
         new View(
@@ -300,6 +303,23 @@ public final class Ledger {
     return outcome;
   }
 
+  /** The whole state, dated unless commits are lost already. */
+  public synchronized RootState backUp() {
+    return view.suspended
+        ? save()
+        : save().toBuilder().setBackedUpMillis(System.currentTimeMillis()).build();
+  }
+
+  /** For suspended roots: a time before which no commit was lost. */
+  public synchronized Instant wholeUntil() {
+    long committed =
+        history
+            .last(version -> true)
+            .map(version -> version.getInfo().getCommittedMillis())
+            .orElse(0L);
+    return Instant.ofEpochMilli(Math.max(backedUpMillis, committed));
+  }
+
   public synchronized RootState save() {
     RootState.Builder state =
         RootState.newBuilder()
@@ -310,6 +330,7 @@ public final class Ledger {
             .setRosterIndex(rosterIndex)
             .setSettled(settled)
             .setBranch(branch)
+            .setBackedUpMillis(backedUpMillis)
             .setSealKey(sealKey)
             .setLongestTermMillis(view.longestTermMillis)
             .setSuspended(view.suspended)
@@ -396,13 +417,15 @@ public final class Ledger {
       records.doubtAll();
       records.assumeSent(view.policy);
       records.assumeSent(next);
+      records.raise(version.getPeerMarksMap());
+      backedUpMillis = 0;
       Memory.noteResume(directory, next);
     }
     records.follow(view.policy, next);
     if (PeerMarks.hasObservers(view.policy) || PeerMarks.hasObservers(next)) {
       directory.setObserved(true);
     }
-    history = history.with(version, edition);
+    history = history.with(version.toBuilder().clearPeerMarks().build(), edition);
     approvals.clear();
     view = new View(view.lineage, next, view.directory, view.longestTermMillis, false);
     publish(directory.build());

@@ -75,11 +75,12 @@ final class Records {
   }
 
   private void raiseAll(Map<String, Label> raises) {
-    raises.forEach(
-        (key, label) -> {
-          ByteString most = ByteString.copyFrom(label.encode());
-          store(labels, key, join(labels.getOrDefault(key, most), most));
-        });
+    raise(Maps.transformValues(raises, label -> ByteString.copyFrom(label.encode())));
+  }
+
+  /** Also when the registry is full, since a version must not fail halfway. */
+  void raise(Map<String, ByteString> raises) {
+    raises.forEach((key, most) -> store(labels, key, join(labels.getOrDefault(key, most), most)));
   }
 
   List<String> valueKeys(String prefix) {

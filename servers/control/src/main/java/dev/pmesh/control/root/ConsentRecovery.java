@@ -7,7 +7,6 @@ import dev.pmesh.audit.query.Search;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
-import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.StampedChoices;
@@ -101,18 +100,10 @@ final class ConsentRecovery {
                 choices.add(found.event(), found.time().toEpochMilli());
                 return true;
               });
-      for (Cell cell : cells) {
-        // Each record is on two wardens of its cell.
-        if (cell.wardens().stream()
-                .map(Member::name)
-                .filter(answer.unreached()::containsKey)
-                .count()
-            > 1) {
-          throw new IOException("members' later choices are in the audit, which is " + answer);
-        }
+      if (!answer.hasAllOf(cells)) {
+        throw new IOException("members' later choices are in the audit, which is " + answer);
       }
     }
-
     return choices;
   }
 }

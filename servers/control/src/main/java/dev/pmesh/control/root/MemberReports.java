@@ -24,6 +24,7 @@ import dev.pmesh.protocol.wire.MemberReport;
 import dev.pmesh.protocol.wire.StampedChoice;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,11 @@ record MemberReports(Consensus consensus, Credentials credentials) {
     try (var audit = AuditReader.across(credentials, () -> cells)) {
       addHistory(report, audit, policy.choices().spellings(member));
       if (query.getDestinations()) {
-        addDestinations(report, new RollCall(consensus, credentials).flows(audit), policy, member);
+        addDestinations(
+            report,
+            new RollCall(consensus, credentials).flows(audit, Instant.EPOCH),
+            policy,
+            member);
       }
     } catch (StatusRuntimeException e) {
       report.addGaps(String.valueOf(e.getStatus().getDescription()));

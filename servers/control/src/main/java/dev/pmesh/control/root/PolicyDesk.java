@@ -144,6 +144,13 @@ final class PolicyDesk {
         .addAllApprovedBy(approvers)
         .addAllWaivers(
             Stream.concat(waivers.stream(), ledger.waivers(digest).stream()).distinct().toList());
+    if (view.suspended()) {
+      LostSpan lost = LostSpan.read(ledger, consensus, credentials);
+      if (!request.getWithoutAudit()) {
+        lost.requireKept(next);
+      }
+      version.putAllPeerMarks(lost.peerMarks(next));
+    }
     List<String> recovered = recovery.recover(ledger, next);
     Outcome outcome =
         write(Ledger.command().setId(request.getId()).setVersion(version).setSealKey(drawKey()));

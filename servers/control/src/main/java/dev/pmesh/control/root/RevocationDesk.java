@@ -34,8 +34,11 @@ record RevocationDesk(Consensus consensus, Survey survey, Channels channels) {
       consensus.write(Ledger.command().setRevoke(signed));
     }
     Ledger ledger = consensus.read();
-    RevokeProgress.Builder progress = RevokeProgress.newBuilder();
-    new FenceWatch(ledger.inForce().edition(), ledger, survey, channels)
+    // Where members choose all the time, the newest edition may never be the fenced one.
+    long newest = ledger.inForce().edition();
+    long edition = request.getEdition() == 0 ? newest : Math.min(request.getEdition(), newest);
+    RevokeProgress.Builder progress = RevokeProgress.newBuilder().setEdition(edition);
+    new FenceWatch(edition, ledger, survey, channels)
         .follow(progress::setFence)
         .ifPresent(last -> progress.setFence(last.setFenced(true)));
     long digest = RevocationLists.digest(ledger.view().directory().getRevoked());

@@ -87,11 +87,11 @@ record RollCall(Consensus consensus, Credentials credentials) {
     }
   }
 
-  /** All counts up to this moment. */
-  FlowReport flows(AuditReader audit) throws IOException {
+  /** All counts from a time up to this moment. */
+  FlowReport flows(AuditReader audit, Instant from) throws IOException {
     consensus.write(Ledger.command().setRollCall(Empty.getDefaultInstance()));
     awaitAnswers(audit, consensus.read().view().directory().getRollCall());
-    return audit.flows(Instant.EPOCH, END);
+    return audit.flows(from, END);
   }
 
   /**

@@ -107,7 +107,7 @@ public final class RootNode implements Closeable {
     ConsentRecovery recovery = new ConsentRecovery(consensus, credentials);
     revocations.add(backup.state().getDirectory().getRevoked());
     losses = new Losses(consensus, granting, recovery, revocations::all, config.longestTerm());
-    witness = new WitnessService(consensus, credentials, config.longestTerm());
+    witness = new WitnessService(consensus, credentials, config.longestTerm(), pulse::isStalled);
     desk = new PolicyDesk(consensus, compiler, copies, recovery, credentials);
     choices = new ConsentDesk(consensus, credentials);
     members = new MemberReports(consensus, credentials);

@@ -14,6 +14,7 @@ import dev.pmesh.protocol.wire.WitnessGrpc;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +30,11 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
   private final Consensus consensus;
   private final Credentials credentials;
   private final Duration longestTerm;
+  private final BooleanSupplier stalled;
 
-  WitnessService(Consensus consensus, Credentials credentials, Duration longestTerm) {
+  WitnessService(
+      Consensus consensus, Credentials credentials, Duration longestTerm, BooleanSupplier stalled) {
+    this.stalled = stalled;
     this.credentials = credentials;
     this.consensus = consensus;
     this.longestTerm = longestTerm;
@@ -41,6 +45,11 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
     Replies.one(
         out,
         () -> {
+          if (stalled.getAsBoolean()) {
+            // It could still pass the count on to the leader, and the store would never turn to
+            // another.
+            throw new IOException("this root's log does not follow, so it may lack revocations");
+          }
           RevocationDesk.recall(disk.getRevoked(), consensus, credentials);
           RecordedCount.Builder reply = compare(disk).toBuilder();
           RevocationDesk.hear(disk, consensus).ifPresent(reply::setRevoked);

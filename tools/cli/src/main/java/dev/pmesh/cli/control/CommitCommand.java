@@ -41,6 +41,12 @@ abstract class CommitCommand extends AdminCommand {
   private boolean resume;
 
   @Option(
+      names = "--without-audit",
+      description =
+          "With --resume: go on, though the audit cannot answer for all the time since the backup. Members' choices and peers' labels of that time may be lost.")
+  private boolean withoutAudit;
+
+  @Option(
       names = "--keep-access",
       description = "On a local cluster, leave broker ACLs and database roles as they are.")
   private boolean keepAccess;
@@ -51,6 +57,7 @@ abstract class CommitCommand extends AdminCommand {
   int run(AdminClient admin) throws IOException {
     var request =
         CommitRequest.newBuilder().setChange(change()).setComment(comment).setResume(resume);
+    request.setWithoutAudit(withoutAudit);
     request.setReplaces(replaces != null ? replaces : admin.version());
     if (control.local() && request.getChange().hasYaml()) {
       registerNames(admin.policy(), request.getChange().getYaml());

@@ -9,6 +9,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
 import dev.pmesh.policy.Verdict;
+import dev.pmesh.protocol.audit.FlowCount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +140,31 @@ public enum PeerMarks {
     return raises;
   }
 
+  /**
+   * What to raise for flows that the audit counted, under versions that a restore may have lost.
+   */
+  public static Map<String, Label> counted(Policy policy, List<FlowCount> flows) {
+    Map<String, Label> raises = new TreeMap<>();
+    for (FlowCount flow : flows) {
+      String peer = flow.destination();
+      boolean remembers =
+          place(policy.rules(), peer).filter(place -> !remembers(place)).isEmpty()
+              && !peer.startsWith(FILE);
+      if (remembers && flow.outcome().tookPlace() && !flow.label().equals(Label.PUBLIC)) {
+        raises.merge(
+            SENT.key(policy, peer),
+            flow.canBeNamedBy(policy) ? flow.label() : policy.anything(),
+            Label::join);
+      }
+    }
+    return raises;
+  }
+
+  private static boolean remembers(Rule.Place place) {
+    return (place.mayBePeer() || (place.observe() && !place.kind().isStore()))
+        && !place.stateless();
+  }
+
   /** What to raise for the sidecars once their records of what programs got may have been lost. */
   public static Map<String, Label> lostRuns(Policy policy) {
     return admittedBy(policy, LOST, place -> place.stateless() && place.kind() == Kind.SERVICE);
@@ -152,12 +178,7 @@ public enum PeerMarks {
 
   /** What to raise once raises may have been lost: all that a policy lets each peer have. */
   public static Map<String, Label> atMost(Policy policy) {
-    return admittedBy(
-        policy,
-        SENT,
-        place ->
-            (place.mayBePeer() || (place.observe() && !place.kind().isStore()))
-                && !place.stateless());
+    return admittedBy(policy, SENT, PeerMarks::remembers);
   }
 
   private static Map<String, Label> admittedBy(

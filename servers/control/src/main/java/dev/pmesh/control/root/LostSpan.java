@@ -1,0 +1,66 @@
+package dev.pmesh.control.root;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.PeerMarks;
+import dev.pmesh.protocol.tls.Credentials;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the audit has counted in the time whose commits suspended roots may have lost.
+ *
+ * @param counts null if no warden answered
+ */
+record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
+  /** Counts are dated by their enforcers' clocks. */
+  private static final Duration CLOCKS_DIFFER = Duration.ofHours(1);
+
+  static LostSpan read(Ledger ledger, Consensus consensus, Credentials credentials)
+      throws IOException {
+    Instant since = Comparators.max(Instant.EPOCH, ledger.wholeUntil().minus(CLOCKS_DIFFER));
+    var cells = Directories.auditCells(ledger.view().directory());
+    try (var audit = new AuditReader(credentials, () -> cells)) {
+      return new LostSpan(since, cells, new RollCall(consensus, credentials).flows(audit, since));
+    } catch (StatusRuntimeException noWarden) {
+      return new LostSpan(since, cells, null);
+    }
+  }
+
+  /** Rejects a resume while a cell is silent, or if members' choices may be gone from the audit. */
+  void requireKept(Policy resumed) throws IOException {
+    if (counts == null ? !cells.isEmpty() : !counts.completeness().hasAllOf(cells)) {
+      throw new IOException(
+          "what happened since the backup is in the audit, which needs two wardens of each cell. If a cell is gone for good, resume with --without-audit");
+    }
+    if (counts != null
+        && counts.keptFromMillis() > 0
+        && !resumed.rules().consent().names().isEmpty()) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              ("members' choices from %s until %s are past the audit's retention. Restore a newer backup. Or stop all services, resume with --without-audit, and import all choices before you start them")
+                  .formatted(since, Instant.ofEpochMilli(counts.keptFromMillis())))
+          .asRuntimeException();
+    }
+  }
+
+  /** A lost version may have let a peer have more than the backup's and the resumed one do. */
+  Map<String, ByteString> peerMarks(Policy resumed) {
+    return Maps.transformValues(
+        PeerMarks.counted(resumed, counts == null ? List.of() : counts.total().flows()),
+        label -> ByteString.copyFrom(label.encode()));
+  }
+}

@@ -1,0 +1,121 @@
+package dev.pmesh.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.RootState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What happened between a backup and its restore, and is only in the audit. */
+class LostSpanTest extends Restores {
+  private static final String POLICY =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [%s]}
+      destinations:
+        app: {kind: service, carrier: true}
+        cache: {kind: sink, purposes: [ads]}
+        other: {kind: sink, purposes: [ads]}
+      """;
+
+  @Test
+  void aPeerKeepsWhatOnlyALostVersionLetItHave() throws Exception {
+    String tight = POLICY.formatted("matchmaking");
+    String loose = POLICY.formatted("matchmaking, ads");
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(tight);
+      List<String> restore = backUp(plane);
+      plane.client(Role.OWNER, "privacy").approve(loose);
+      plane.admin.apply(loose);
+      Enforcer app = plane.enforcer("app");
+      Label religion = app.label("religion");
+      Gate writer = app.gate();
+      await()
+          .atMost(Plane.LONG)
+          .ignoreException(RefusedException.class)
+          .untilAsserted(
+              () ->
+                  writer
+                      .begin(writer.open(religion, "test", null), writer.target("cache").asPeer())
+                      .close());
+      awaitCounts(plane);
+      app.close();
+
+      restoreRoots(plane, restore);
+      awaitCounts(plane);
+      resume(plane, tight);
+      Gate reader = plane.enforcer("app").gate();
+      await()
+          .atMost(Plane.LONG)
+          .ignoreException(RefusedException.class)
+          .untilAsserted(
+              () -> {
+                assertThat(reader.heldBy(reader.target("cache").asPeer()).covers(religion))
+                    .isTrue();
+                assertThat(
+                        reader
+                            .lastPolicy()
+                            .categories(reader.heldBy(reader.target("other").asPeer())))
+                    .isEmpty();
+              });
+    }
+  }
+
+  @Test
+  void aBackupFromBeforeTheAuditsRetentionIsResumedOnlyOnAnAdminsWord() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(Policies.CONSENTING);
+      List<String> restore = backUp(plane);
+      Path backup = Path.of(restore.get(1));
+      RootState.Builder old = StateFile.read(backup).toBuilder();
+      assertThat(old.getBackedUpMillis()).isPositive();
+      old.setBackedUpMillis(1).getHistoryBuilder(0).getInfoBuilder().setCommittedMillis(1);
+      StateFile.write(backup, old.build());
+
+      restoreRoots(plane, restore);
+      assertThatThrownBy(() -> resume(plane, Policies.CONSENTING))
+          .hasMessageContaining("past the audit's retention");
+      var request = CommitRequest.newBuilder().setChange(AdminClient.change(Policies.CONSENTING));
+      plane.admin.apply(request.setResume(true).setWithoutAudit(true).build(), step -> {});
+      assertThat(plane.admin.status().getSuspended()).isFalse();
+    }
+  }
+
+  private static void restoreRoots(Plane plane, List<String> restore) throws IOException {
+    plane.roots.forEach(root -> plane.node(root).kill());
+    for (String root : plane.roots) {
+      Plane.wipe(plane.folder(root).resolve("root"));
+    }
+    startFrom(plane, restore);
+  }
+
+  private static void awaitCounts(Plane plane) {
+    try (var audit =
+        new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells)) {
+      await()
+          .atMost(Plane.LONG)
+          .ignoreExceptions()
+          .until(
+              () -> audit.flows(Instant.EPOCH, Instant.now()),
+              report ->
+                  report.completeness().complete()
+                      && report.total().flows().stream()
+                          .anyMatch(flow -> flow.destination().equals("cache")));
+    }
+  }
+}
