@@ -17,6 +17,7 @@ import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.deadlines.KernelTimer;
 import dev.pmesh.weaver.files.Contents;
 import dev.pmesh.weaver.files.Places;
 import dev.pmesh.weaver.files.ReadAhead;
@@ -59,6 +60,11 @@ public final class Exits implements AutoCloseable {
 
   /** Guards this process for an enforcer that was started without connecting, as in a test. */
   public static synchronized Exits guard(Gate gate) {
+    if (!KernelTimer.AVAILABLE) {
+      throw new IllegalStateException(
+          "an enforcer needs 64-bit Linux: on this system a frozen process could write after a"
+              + " tightening, and files would keep no labels. Run the service in a Linux container");
+    }
     // Loading a class makes exceptions, whose advice looks for the zone.
     Custody unused = Custody.current();
     StoredLabel.load();

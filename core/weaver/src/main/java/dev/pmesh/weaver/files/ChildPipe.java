@@ -7,7 +7,6 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.sockets.Replies;
-import java.io.File;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,7 +25,7 @@ final class ChildPipe extends FilterInputStream {
    *
    * @param input a file that it reads by itself, whose place the policy may come to list
    */
-  record Holdings(AtomicReference<Label> given, @Nullable File input, Replies ofCommand) {
+  record Holdings(AtomicReference<Label> given, @Nullable HeldInput input, Replies ofCommand) {
     void add(Label more) {
       if (!requireNonNull(given.get()).covers(more)) {
         given.accumulateAndGet(more, Label::join);
@@ -34,8 +33,8 @@ final class ChildPipe extends FilterInputStream {
     }
 
     Label label() throws IOException {
-      if (input != null && Contents.anyLabel()) {
-        add(Contents.labelOf(input.getPath()));
+      if (input != null) {
+        add(input.label());
       }
       return requireNonNull(given.get());
     }
@@ -48,7 +47,7 @@ final class ChildPipe extends FilterInputStream {
     this.child = child;
   }
 
-  static Holdings givenTo(Process child, @Nullable File input, Replies ofCommand) {
+  static Holdings givenTo(Process child, @Nullable HeldInput input, Replies ofCommand) {
     return CHILDREN.computeIfAbsent(
         child, first -> new Holdings(new AtomicReference<>(Label.PUBLIC), input, ofCommand));
   }

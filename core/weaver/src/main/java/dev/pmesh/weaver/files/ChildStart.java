@@ -42,6 +42,8 @@ final class ChildStart {
   /** The file that {@link #input} is fed from. */
   private @Nullable FileInputStream fed;
 
+  private @Nullable HeldInput held;
+
   /** Where the first of the {@link #targets} leads. */
   private @Nullable FileDescriptor firstTarget;
 
@@ -57,7 +59,9 @@ final class ChildStart {
       boolean guarded = Exits.anyOpen() && Pass.current() == null;
       int outputs = builder.redirectErrorStream() ? 1 : 2;
       try {
-        fed = guarded ? openToFeed(redirects[0].file()) : null;
+        if (guarded) {
+          openInput(redirects[0].file());
+        }
         if (fed != null || FEEDER.get() != null) {
           try (Pass own = Pass.withoutData()) {
             input = new ChildInput();
@@ -80,18 +84,18 @@ final class ChildStart {
         && command.stream().allMatch(word -> word != null && word.indexOf(0) < 0);
   }
 
-  /** Null if the child may hold the file itself, as the policy lets no labelled data into it. */
-  private static @Nullable FileInputStream openToFeed(@Nullable File file) throws IOException {
+  /** The child may have the file itself if the policy lets no labelled data into it. */
+  private void openInput(@Nullable File file) throws IOException {
     // A named pipe must be opened only once.
     if (file == null || (file.canRead() && !file.isFile() && !file.isDirectory())) {
-      return null;
+      return;
     }
     FileInputStream stream = new FileInputStream(file);
     if (Places.labelOf(file.getPath()) != null) {
-      return stream;
+      fed = stream;
+    } else {
+      held = new HeldInput(stream);
     }
-    stream.close();
-    return null;
   }
 
   Redirect @Nullable [] redirects() {
@@ -150,11 +154,16 @@ final class ChildStart {
       return null;
     }
     LocalExit exit = LocalExit.process(builder);
-    exit.started(child, files, input == null ? builder.redirectInput().file() : null);
+    File named = input == null ? builder.redirectInput().file() : null;
+    exit.started(child, files, held == null && named != null ? new HeldInput(named) : held);
     if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream own) {
       exit.isBehind(own.getFD());
     }
     try (Scope apart = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      if (held != null) {
+        held.readBy(exit);
+        var unused = new Relay.Source(child, exit).ended().thenRun(held::release);
+      }
       Feeder feeder = FEEDER.get();
       FEEDER.remove();
       if (input != null && fed != null) {
@@ -188,6 +197,9 @@ final class ChildStart {
 
   private void abandon() {
     Stream.<Closeable>of(input, fed).filter(Objects::nonNull).forEach(Exits::shut);
+    if (held != null) {
+      held.release();
+    }
     relays.forEach(Relay::close);
     targets.values().forEach(target -> Exits.shut(target.end()));
   }

@@ -53,6 +53,9 @@ public final class FileNameWeaving implements Weaving {
     weaver.advise(
         provider, namedOneOf("copy", "move", "createLink", "createSymbolicLink"), Pair.class);
     weaver.advise(provider, named("createDirectory"), Folder.class);
+    // Loading a class may open a file, so this advice must have its classes beforehand.
+    Copying.UNDER_WAY.remove();
+    weaver.advise("sun.nio.fs.UnixNativeDispatcher", named("open"), Copying.class);
     weaver.advise("sun.nio.fs.UnixUserDefinedFileAttributeView", named("write"), Attribute.class);
   }
 
@@ -244,7 +247,7 @@ public final class FileNameWeaving implements Weaving {
     static @Nullable Object[] enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
         NewName change = begin(true, source.getPath(), target::getPath).change();
-        return new @Nullable Object[] {change, Names.expect(target)};
+        return new @Nullable Object[] {change, Names.expectReplacement(target)};
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
@@ -305,13 +308,16 @@ public final class FileNameWeaving implements Weaving {
           change = move.change();
         }
       }
+      Runnable name =
+          method.startsWith("create") ? Names.expect(first) : Names.expectReplacement(second);
       Contents.Arrival arrival =
           Exits.isPublic(held) || isAFolder(first)
               ? null
               : new Contents.Arrival(second.toString(), held);
-      return new @Nullable Object[] {
-        arrival, change, Names.expect(method.startsWith("create") ? first : second)
-      };
+      if (arrival != null) {
+        Copying.UNDER_WAY.set(new Copying(second, held));
+      }
+      return new @Nullable Object[] {arrival, change, name};
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
@@ -323,6 +329,7 @@ public final class FileNameWeaving implements Weaving {
         @Advice.Thrown @Nullable Throwable failure)
         throws IOException {
       if (begun[0] instanceof Contents.Arrival arrival) {
+        Copying.UNDER_WAY.remove();
         arrival.end(failure != null);
       }
       endChange(begun[1]);

@@ -50,7 +50,7 @@ public final class FileWeaving implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     // Loading a class reads a file, so this advice must have its classes beforehand.
-    boolean unused = Contents.anyLabel() || Read.holdsClasses("");
+    boolean unused = Contents.anyLabel() || Read.mayHoldClasses("");
     for (String reader :
         List.of(
             "java.io.FileInputStream", "java.io.RandomAccessFile", "sun.nio.ch.FileChannelImpl")) {
@@ -85,16 +85,38 @@ public final class FileWeaving implements Weaving {
   }
 
   static final class Read {
-    @Advice.OnMethodExit(inline = false)
-    static void exit(
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
         @Advice.FieldValue("fd") FileDescriptor descriptor,
         @Advice.FieldValue("path") @Nullable String path)
         throws IOException {
+      return !Contents.anyLabel()
+              || (path != null && mayHoldClasses(path))
+              || Places.now() == null
+              || Pass.current() != null
+          ? null
+          : OpenFile.behind(descriptor, path).ofUnstampedBytes(descriptor);
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Origin("#d") String signature,
+        @Advice.Enter @Nullable Object unstamped,
+        @Advice.Return(typing = Typing.DYNAMIC) @Nullable Object result)
+        throws IOException {
       from(descriptor, path);
+      // Without arguments, it gives the byte and not a count.
+      if (unstamped instanceof Label place
+          && result instanceof Number number
+          && number.longValue() >= (signature.startsWith("()") ? 0 : 1)) {
+        Contents.gain(place);
+      }
     }
 
     static void from(FileDescriptor descriptor, @Nullable String path) throws IOException {
-      if (!Contents.anyLabel() || (path != null && holdsClasses(path))) {
+      if (!Contents.anyLabel() || (path != null && isCode(descriptor, path))) {
         return;
       }
       // A copy's label is noted first and stored later, so it is looked for in that order.
@@ -114,8 +136,19 @@ public final class FileWeaving implements Weaving {
       }
     }
 
-    /** Advice that loaded a class here would move the position of the loader's own read. */
-    private static boolean holdsClasses(String path) {
+    /**
+     * Whether it is named as code is, and no service has given it a label. Then the advice loads no
+     * class, which would move the position of the loader's own read.
+     */
+    private static boolean isCode(FileDescriptor descriptor, String path) throws IOException {
+      if (!mayHoldClasses(path)) {
+        return false;
+      }
+      Label stamp = StoredLabel.findAgain(descriptor);
+      return descriptor.valid() && (stamp == null || Exits.isPublic(stamp));
+    }
+
+    private static boolean mayHoldClasses(String path) {
       return path.endsWith(".jar") || path.endsWith(".class") || path.endsWith(".war");
     }
   }
@@ -125,7 +158,7 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Argument(2) File file, @Advice.FieldValue("zsrc") Object shared)
         throws IOException {
-      if (Contents.anyLabel() && !Read.holdsClasses(file.getPath())) {
+      if (Contents.anyLabel()) {
         Read.from(Internals.descriptorOfZip(shared), file.getPath());
       }
     }
@@ -135,7 +168,7 @@ public final class FileWeaving implements Weaving {
   static final class CachedZip {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Return @Nullable JarFile zip) throws IOException {
-      if (zip != null && Contents.anyLabel() && !Read.holdsClasses(zip.getName())) {
+      if (zip != null && Contents.anyLabel()) {
         Object shared = Internals.sourceOf(zip);
         if (shared != null) {
           Read.from(Internals.descriptorOfZip(shared), zip.getName());

@@ -1,10 +1,12 @@
 package dev.pmesh.weaver.files;
 
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
+import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
@@ -15,22 +17,32 @@ import dev.pmesh.weaver.runtime.Weaving;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotLinkException;
 import java.nio.file.Path;
 import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.util.List;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 import org.jspecify.annotations.Nullable;
 
 /** Raises code that is shown files' {@link Names} or their user-defined attributes. */
 @AutoService(Weaving.class)
 public final class ListingWeaving implements Weaving {
+  private static final String ORIGIN = "a file's name";
+
   @Override
   public void declare(Weaver weaver) {
     weaver.advise("java.io.File", named("normalizedList"), All.class);
     weaver.advise(
         "sun.nio.fs.UnixDirectoryStream$UnixDirectoryIterator", named("readNextEntry"), Next.class);
     weaver.advise("sun.nio.fs.UnixFileSystemProvider", named("readSymbolicLink"), Target.class);
+    weaver.advise("sun.nio.fs.UnixDirectoryStream", isConstructor(), Filter.class);
+    weaver.advise("sun.nio.fs.UnixPath", named("toRealPath"), Resolve.class);
+    weaver.advise("java.io.File", named("getCanonicalPath"), Resolve.class);
     weaver.advise("sun.nio.fs.AbstractWatchKey", named("pollEvents"), Events.class);
     weaver.advise(
         "sun.nio.fs.UnixUserDefinedFileAttributeView",
@@ -46,7 +58,7 @@ public final class ListingWeaving implements Weaving {
     try {
       Label label = Exits.everGuarded() ? Names.labelOf(entry) : Label.PUBLIC;
       if (!Exits.isPublic(label) && !isForTheMesh()) {
-        Contents.gain(label, "a file's name");
+        Contents.gain(label, ORIGIN);
       }
     } catch (IOException damaged) {
       if (!isForTheMesh()) {
@@ -86,6 +98,62 @@ public final class ListingWeaving implements Weaving {
       if (entry != null) {
         show(new File(entry.toString()));
       }
+    }
+  }
+
+  /** The JDK's own filters show the entries that they skip to nobody. */
+  static final class Filter {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(2))
+    static DirectoryStream.@Nullable Filter<Path> enter(
+        @Advice.Argument(2) DirectoryStream.@Nullable Filter<Path> filter) {
+      if (filter == null || filter.getClass().getClassLoader() == null) {
+        return filter;
+      }
+      return entry -> {
+        Next.exit(entry);
+        return filter.accept(entry);
+      };
+    }
+  }
+
+  /** A real path tells where each link on the way leads, and names that its asker did not give. */
+  static final class Resolve {
+    /** As many as Linux follows. */
+    private static final int MAX_LINKS = 40;
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object given, @Advice.Return Object real) throws IOException {
+      if (!Exits.everGuarded()) {
+        return;
+      }
+      File asked = new File(given.toString()).getAbsoluteFile();
+      if (asked.getPath().equals(real.toString()) || isForTheMesh()) {
+        return;
+      }
+      try {
+        showLinksIn(asked, MAX_LINKS);
+      } catch (NoSuchFileException | NotLinkException changedMeanwhile) {
+        Contents.gain(Places.labelOf(asked.getPath()), ORIGIN);
+      }
+      List<String> known = Splitter.on(File.separatorChar).splitToList(asked.getPath());
+      for (File part = new File(real.toString()); part != null; part = part.getParentFile()) {
+        if (!known.contains(part.getName()) && part.exists()) {
+          show(part);
+        }
+      }
+    }
+
+    /** To read a link shows it. Gives how many more may be followed. */
+    private static int showLinksIn(File path, int most) throws IOException {
+      int left = most;
+      for (File part = path; part != null && left > 0; part = part.getParentFile()) {
+        if (Names.isALink(part)) {
+          Path link = part.toPath();
+          left = showLinksIn(link.resolveSibling(Files.readSymbolicLink(link)).toFile(), left - 1);
+        }
+      }
+      return left;
     }
   }
 

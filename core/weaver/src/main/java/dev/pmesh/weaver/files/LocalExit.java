@@ -16,7 +16,6 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.weaver.sockets.Backlog;
 import dev.pmesh.weaver.sockets.Replies;
 import java.io.Closeable;
-import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -140,7 +139,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   }
 
   /** This thread has started the command, and may have put its data in the arguments. */
-  void started(Process run, List<Output> files, @Nullable File input) {
+  void started(Process run, List<Output> files, @Nullable HeldInput input) {
     outputs = List.copyOf(files);
     given = ChildPipe.givenTo(run, input, new Replies(List.of(name), new LocalExit(name)));
     child = run.toHandle();
@@ -294,6 +293,14 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
       checkAlso(zone, new LocalExit("file:" + other));
     }
     HardLinks.requireNoUnknownName(zone.gate(), file);
+    for (LocalExit reader : HeldInput.readersOf(file)) {
+      reader.checkInput(zone);
+    }
+  }
+
+  /** Data is about to go to a file that this child has as its input. */
+  private void checkInput(Zone zone) {
+    Exits.rest(zone, under(zone.gate().policy()).orElseGet(() -> unlisted(zone.gate()))).close();
   }
 
   /** A name that is listed must not lead into a place that is listed for less. */

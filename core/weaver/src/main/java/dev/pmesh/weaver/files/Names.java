@@ -40,10 +40,21 @@ final class Names {
       return null;
     }
     File file = new File(path.toString()).getAbsoluteFile();
-    if (file.exists()) {
-      return null;
+    return file.exists() ? null : expect(file, zone.label());
+  }
+
+  /** As {@link #expect}, for a call that may put another file under the name, which stays. */
+  static @Nullable Runnable expectReplacement(Object path) throws IOException {
+    File file = new File(path.toString()).getAbsoluteFile();
+    if (!Exits.everGuarded() || !(file.exists() || isALink(file))) {
+      return expect(path);
     }
-    Coming name = new Coming(file, zone.label());
+    Label kept = labelOf(file);
+    return Exits.isPublic(kept) ? null : expect(file, kept);
+  }
+
+  private static Runnable expect(File file, Label label) {
+    Coming name = new Coming(file, label);
     if (!stores(whileComing(file), name.label)) {
       UNSTORED.add(name);
     }
@@ -117,7 +128,7 @@ final class Names {
     return requireNonNullElse(file.getParent(), File.separator);
   }
 
-  private static boolean isALink(File file) {
+  static boolean isALink(File file) {
     try {
       return Files.isSymbolicLink(file.toPath());
     } catch (InvalidPathException noSuchFile) {

@@ -30,6 +30,9 @@ final class OpenFile {
 
   private volatile boolean stamped;
 
+  /** Whether a reader has found a stamp, whoever wrote it. */
+  private volatile boolean seenStamped;
+
   /** The file's place, under the policy that was last asked. */
   private volatile @Nullable Placed placed;
 
@@ -86,6 +89,22 @@ final class OpenFile {
     return known;
   }
 
+  /**
+   * Call it before a read. Gives the label of any bytes that it gets while the file has no stamp,
+   * since a service may have emptied and stamped the file by the time the read is over.
+   */
+  @Nullable Label ofUnstampedBytes(FileDescriptor descriptor) throws IOException {
+    Label place = seenStamped ? null : place(descriptor);
+    if (place == null) {
+      return null;
+    }
+    Contents noted = Contents.any() ? Contents.find(keyNow(descriptor)) : null;
+    seenStamped =
+        (noted != null && noted.has(Label.PUBLIC, null))
+            || StoredLabel.findAgain(descriptor) != null;
+    return seenStamped ? null : place;
+  }
+
   /** The label of what a program with no enforcer has left in the open file. */
   Label foreign(FileDescriptor descriptor) throws IOException {
     Label place = foreign == null ? place(descriptor) : null;
@@ -116,12 +135,22 @@ final class OpenFile {
       return;
     }
     Label label = written.join(foreign(descriptor));
-    if (StoredLabel.of(descriptor).add(label, sink) || nameless) {
+    String file = Contents.pathTo(descriptor);
+    if (StoredLabel.of(descriptor).addAsWriter(file, label, sink)) {
+      stored = stored.join(label);
+    } else if (!Exits.isPublic(written) && !Contents.LOG.equals(sink) && isKept(descriptor)) {
+      throw StoredLabel.noAttributes(keyNow(descriptor));
+    } else if (nameless) {
       stored = stored.join(label);
     } else {
       note(keyNow(descriptor), label, sink);
     }
     stamped = true;
+  }
+
+  /** Whether it is a regular file that has a name, by which another process could read it. */
+  private boolean isKept(FileDescriptor descriptor) {
+    return new File(keyNow(descriptor)).isFile();
   }
 
   /** As {@link #willHold}, for an adapter, whose own check is against its sink alone. */

@@ -10,12 +10,14 @@ import com.sun.jna.Platform;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
-import dev.pmesh.weaver.deadlines.KernelTimer;
 import dev.pmesh.weaver.runtime.Internals;
+import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -66,19 +68,17 @@ public final class StoredLabel {
 
   /** Loads the native code, which itself reads and writes files. */
   public static void load() {
-    if (available || !KernelTimer.AVAILABLE) {
+    if (available) {
       return;
     }
     try (Pass unpacking = Pass.withoutData()) {
-      byte[] unused = fetch(of(new FileDescriptor())::list);
+      byte[] unused = of(new FileDescriptor()).listed();
       available = true;
     } catch (IOException | LinkageError e) {
-      System.getLogger(StoredLabel.class.getName())
-          .log(
-              System.Logger.Level.WARNING,
-              "Files' labels are neither stored nor read back, as JNA cannot be loaded. Give it a"
-                  + " folder that allows execution, with -Djna.tmpdir",
-              e);
+      throw new IllegalStateException(
+          "the guard of plain exits cannot load JNA, which it needs for files' labels and the"
+              + " fence. Give it a folder that allows execution, with -Djna.tmpdir",
+          e);
     }
   }
 
@@ -161,6 +161,46 @@ public final class StoredLabel {
     return true;
   }
 
+  /**
+   * As {@link #add}, for the file at this path, which is open for writing. One that is made
+   * read-only takes bytes from its maker, and attributes only once its mode allows them.
+   */
+  boolean addAsWriter(String file, Label more, @Nullable String sink) throws IOException {
+    if (add(more, sink)) {
+      return true;
+    }
+    File readOnly = new File(file);
+    if (!readOnly.isFile() || readOnly.canWrite() || !readOnly.setWritable(true)) {
+      return false;
+    }
+    try {
+      return add(more, sink);
+    } finally {
+      boolean unused = readOnly.setWritable(false);
+    }
+  }
+
+  /** Stamps an empty copy. If that fails, so does the copy, which is closed and removed. */
+  static void ofNewFile(int descriptor, Path file, Label label) throws IOException {
+    try {
+      if (!new StoredLabel(descriptor, null, LABEL).addAsWriter(file.toString(), label, null)) {
+        throw noAttributes(file.toString());
+      }
+    } catch (IOException unlabelled) {
+      int unused = Libc.close(descriptor);
+      Files.deleteIfExists(file);
+      throw unlabelled;
+    }
+  }
+
+  static IOException noAttributes(String file) {
+    return new IOException(
+        "cannot write data to "
+            + file
+            + ": it takes no extended attributes, so its label would be lost. Use a file system"
+            + " that has them, such as ext4, XFS or NFS 4.2");
+  }
+
   void clear() {
     try {
       byte[] names = names();
@@ -194,7 +234,7 @@ public final class StoredLabel {
       byte[] bytes = fetch((into, size) -> get(name, into, size));
       if (bytes == null) {
         // Another writer has put a higher one in its place.
-        return Arrays.equals(names, fetch(this::list)) ? null : labels();
+        return Arrays.equals(names, listed()) ? null : labels();
       }
       try {
         labels.put(name, Label.decode(bytes));
@@ -206,7 +246,11 @@ public final class StoredLabel {
   }
 
   private byte @Nullable [] names() throws IOException {
-    return available ? fetch(this::list) : null;
+    return available ? listed() : null;
+  }
+
+  private byte @Nullable [] listed() throws IOException {
+    return fetch(this::list);
   }
 
   private long list(byte @Nullable [] into, long size) {
@@ -276,6 +320,8 @@ public final class StoredLabel {
     static native int fsetxattr(int file, String name, byte[] value, long size, int flags);
 
     static native int setxattr(byte[] path, String name, byte[] value, long size, int flags);
+
+    static native int close(int file);
 
     static native int fremovexattr(int file, String name);
 

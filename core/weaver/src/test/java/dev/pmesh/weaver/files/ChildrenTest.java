@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Children whose input or output is redirected. */
 @EnabledOnOs(OS.LINUX)
@@ -147,6 +149,36 @@ class ChildrenTest {
               go.destroy();
             }
           });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anInputThatIsMovedIntoAListedPlaceIsStillTheChilds(boolean allowed) throws Exception {
+    Path moved = dir.resolve("moved");
+    String use = allowed ? MATCHMAKING : "ads" + STATELESS;
+    try (var app = new GuardedProcess("process:sh", use, "file:" + moved, MATCHMAKING)) {
+      Process child = startReader(app);
+      app.labelAfter(() -> file = Files.move(file, moved));
+      Throwable denial = catchThrowable(() -> app.withFaith(this::append));
+      app.labelAfter(this::go);
+      Label read =
+          app.labelAfter(
+              () -> assertThat(output(child)).isEqualTo("hiking " + (allowed ? FAITH : "")));
+      assertThat(denial == null).isEqualTo(allowed);
+      assertThat(app.mesh.policy().categories(read).contains("religion")).isEqualTo(allowed);
+    }
+  }
+
+  @Test
+  void aRunningPipelinePassesOnWhatItsCommandIsFirstSentLater() throws Exception {
+    try (var app = new GuardedProcess("process:sh", "matchmaking", "process:cat", MATCHMAKING)) {
+      Process[] last = new Process[1];
+      var both = List.of(sh("cat go"), new ProcessBuilder("cat"));
+      app.labelAfter(() -> last[0] = ProcessBuilder.startPipeline(both).get(1));
+      app.withFaith(() -> sh("printf " + FAITH + " > go").start().waitFor());
+      Label read = app.labelAfter(() -> assertThat(output(last[0])).isEqualTo(FAITH));
+      assertThat(app.mesh.policy().categories(read)).contains("religion");
     }
   }
 

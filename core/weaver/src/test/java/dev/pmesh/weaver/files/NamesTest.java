@@ -2,6 +2,7 @@ package dev.pmesh.weaver.files;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -128,5 +129,55 @@ class NamesTest {
     assertThat(raises(read, file)).isFalse();
     app.withFaith(() -> attributes.write("segment", UTF_8.encode(FAITH)));
     assertThat(raises(read, file)).isTrue();
+  }
+
+  @Test
+  void aNameKeepsItsLabelWhenItsFileIsReplaced() throws Exception {
+    Path other = dir.resolve("other");
+    List<Use> replacers =
+        List.of(
+            name -> Files.copy(other, name, REPLACE_EXISTING),
+            name -> Files.move(other, name, REPLACE_EXISTING),
+            name -> other.toFile().renameTo(name.toFile()));
+    for (Use replace : replacers) {
+      for (boolean labelled : List.of(true, false)) {
+        Path folder = Files.createTempDirectory(dir, "");
+        Path name = folder.resolve(FAITH);
+        if (labelled) {
+          app.withFaith(() -> Files.createFile(name));
+        } else {
+          app.inPublic(() -> Files.createFile(name));
+        }
+        app.labelAfter(() -> List.of(Files.writeString(other, ""), replace.of(name)).size());
+        assertThat(raises(same -> same.toFile().list(), folder)).isEqualTo(labelled);
+      }
+    }
+  }
+
+  @Test
+  void aRealPathAndAFilter() throws Exception {
+    Path secret = Files.createTempDirectory(dir, "");
+    Path open = Files.createTempDirectory(dir, "");
+    app.withFaith(() -> Files.createFile(secret.resolve(FAITH)));
+    app.inPublic(() -> Files.createFile(open.resolve(FAITH)));
+    for (Path folder : List.of(secret, open)) {
+      Files.createSymbolicLink(folder.resolve("latest"), Path.of(FAITH));
+    }
+    Path chosen = Files.createTempDirectory(dir, "").resolve("chosen");
+    app.withFaith(() -> Files.createSymbolicLink(chosen, open));
+    Path onward = Files.createSymbolicLink(dir.resolve("onward"), chosen);
+    for (Use resolve : List.<Use>of(Path::toRealPath, link -> link.toFile().getCanonicalFile())) {
+      assertThat(raises(resolve, secret.resolve("latest"))).isTrue();
+      assertThat(raises(resolve, onward.resolve(FAITH))).isTrue();
+      assertThat(raises(resolve, open.resolve("latest"))).isFalse();
+    }
+    Use skipAll =
+        folder -> {
+          try (var none = Files.newDirectoryStream(folder, entry -> false)) {
+            return none.iterator().hasNext();
+          }
+        };
+    assertThat(raises(skipAll, secret)).isTrue();
+    assertThat(raises(skipAll, open)).isFalse();
   }
 }

@@ -20,7 +20,6 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
-import java.lang.reflect.Field;
 import java.net.ServerSocket;
 import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.file.Files;
@@ -60,19 +59,10 @@ class OpenBugsTest {
   }
 
   @Test
-  void aFailedMoveOfAFileThatTakesNoAttributes() throws Exception {
+  void aFailedMove() throws Exception {
     Path secret = dir.resolve("listed-secret");
     Path open = Files.writeString(dir.resolve("listed-open"), "home");
-    Field attributes =
-        Class.forName("dev.pmesh.weaver.files.StoredLabel").getDeclaredField("available");
-    attributes.setAccessible(true);
-    Object before = attributes.get(null);
-    attributes.set(null, false);
-    try {
-      app.withFaith(() -> Files.writeString(secret, FAITH));
-    } finally {
-      attributes.set(null, before);
-    }
+    app.withFaith(() -> Files.writeString(secret, FAITH));
     assertThatThrownBy(
             () -> app.inPublic(() -> Files.move(secret, open, REPLACE_EXISTING, COPY_ATTRIBUTES)))
         .isInstanceOf(UnsupportedOperationException.class);
@@ -110,15 +100,6 @@ class OpenBugsTest {
               () -> app.inPublic(() -> after.connect(ads.getLocalSocketAddress()).get()));
       ExpectedFailure.of("K63", () -> assertThat(refusal).isNull());
     }
-  }
-
-  @Test
-  void aFileThatIsNamedAsALibraryIs() throws Exception {
-    Path export = dir.resolve("listed.jar");
-    app.withFaith(() -> Files.writeString(export, FAITH));
-    Label read = app.labelAfter(() -> assertThat(Files.readString(export)).isEqualTo(FAITH));
-    ExpectedFailure.of(
-        "file-without-attributes", () -> assertThat(read).isNotEqualTo(Label.PUBLIC));
   }
 
   @Test
