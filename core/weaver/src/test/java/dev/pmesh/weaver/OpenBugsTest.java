@@ -114,16 +114,17 @@ class OpenBugsTest extends MeshFixture {
   void aValueInABufferOfNettys() throws Exception {
     ByteBuf shared = Unpooled.directBuffer();
     request(() -> shared.writeCharSequence(readReligion(), UTF_8));
-    boolean raised = raises(() -> assertThat(shared.toString(UTF_8)).isEqualTo(FAITH));
-    ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
+    assertRaises(() -> assertThat(shared.toString(UTF_8)).isEqualTo(FAITH));
   }
 
   @Test
   void theLengthOfAQueue() throws Exception {
     Queue<String> queue = new ConcurrentLinkedQueue<>();
     request(() -> queue.add(readReligion()));
-    boolean raised = raises(() -> assertThat(queue.size()).isOne());
-    ExpectedFailure.of("queue-count-unlabelled", () -> assertThat(raised).isTrue());
+    assertRaises(() -> assertThat(queue.size()).isOne());
+    assertRaises(() -> assertThat(queue.isEmpty()).isFalse());
+    Queue<String> open = new ConcurrentLinkedQueue<>(List.of("weather"));
+    assertDoesNotRaise(() -> assertThat(open.size()).isOne());
   }
 
   /** A buffer stands for the library's own state, which has no barriers. */
@@ -133,8 +134,7 @@ class OpenBugsTest extends MeshFixture {
     ByteBuf ofTheLibrary = Unpooled.directBuffer();
     request(() -> ofTheLibrary.writeCharSequence(readReligion(), UTF_8));
     onForeignThread(() -> reply.complete(ofTheLibrary.toString(UTF_8)));
-    boolean raised = raises(() -> assertThat(reply.join()).isEqualTo(FAITH));
-    ExpectedFailure.of("library-future-unlabelled", () -> assertThat(raised).isTrue());
+    assertRaises(() -> assertThat(reply.join()).isEqualTo(FAITH));
   }
 
   @Test
@@ -143,8 +143,7 @@ class OpenBugsTest extends MeshFixture {
     local.set(FAITH);
     request(() -> local.set("weather"));
     request(() -> local.set(readReligion()));
-    boolean raised = raises(() -> assertThat(local.get()).isEqualTo(FAITH));
-    ExpectedFailure.of("thread-local-equal-secret", () -> assertThat(raised).isTrue());
+    assertRaises(() -> assertThat(local.get()).isEqualTo(FAITH));
   }
 
   @Test
@@ -154,7 +153,7 @@ class OpenBugsTest extends MeshFixture {
             Stream.of(Map.entry("bob", "weather")).collect(Utils.entriesToMap(cache::asMap)).size())
         .isOne();
     request(() -> cache.put("ann", readReligion()));
-    boolean raised = raises(() -> assertThat(cache.getIfPresent("ann")).isEqualTo(FAITH));
-    ExpectedFailure.of("cache-taken-for-the-meshs", () -> assertThat(raised).isTrue());
+    assertRaises(() -> assertThat(cache.getIfPresent("ann")).isEqualTo(FAITH));
+    assertDoesNotRaise(() -> assertThat(cache.getIfPresent("bob")).isEqualTo("weather"));
   }
 }

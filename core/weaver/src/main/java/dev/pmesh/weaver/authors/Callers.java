@@ -69,9 +69,14 @@ public final class Callers {
 
   /** Whether the value is fetched or stored for the mesh's own use, or a guarded client's. */
   public static boolean isForPlumbing() {
+    return plumbingBehind().isPresent();
+  }
+
+  /** The class that it is for, if {@link #isForPlumbing()}. */
+  public static Optional<Class<?>> plumbingBehind() {
     return walk(frames -> frames.dropWhile(Callers::isGoBetween).findFirst())
         .filter(frame -> !isAdvice(frame.getDeclaringClass()) && author(frame) == Author.PLUMBING)
-        .isPresent();
+        .map(StackFrame::getDeclaringClass);
   }
 
   /** As {@link #isForPlumbing()}, for the outcome of a future. */

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** The classes whose part in a request the agent knows. {@link ClassList} names them. */
 public enum Family {
+  /** Plumbing whose objects cannot change, only pass data on, or have advice of their own. */
+  KEEP_NOTHING,
   /** The mesh's libraries. */
   MESH,
 

@@ -8,14 +8,18 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.runtime.Reflected;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,7 @@ public final class Ledger {
 
   private static final int SLACK = 1024;
   private static final int MAX_BROWSERS = 256;
+  private static final Pattern CACHE = Pattern.compile("\\.(caffeine|common)\\.cache\\.");
   private static final Ledger OF_PLUMBING = new Ledger();
   private static final Interner<Label> LABELS = Interners.newWeakInterner();
   private static final ConcurrentMap<Object, Ledger> LEDGERS = new MapMaker().weakKeys().makeMap();
@@ -65,7 +70,11 @@ public final class Ledger {
   public static @Nullable Ledger open(Map<?, ?> cache) {
     Ledger ledger = LEDGERS.get(cache);
     if (ledger == null) {
-      LEDGERS.putIfAbsent(cache, Callers.isForPlumbing() ? OF_PLUMBING : ofEarlierEntries(cache));
+      LEDGERS.putIfAbsent(
+          cache,
+          Callers.plumbingBehind().filter(Ledger::keepsACache).isPresent()
+              ? OF_PLUMBING
+              : ofEarlierEntries(cache));
       return open(cache);
     }
     if (ledger == OF_PLUMBING) {
@@ -73,6 +82,21 @@ public final class Ledger {
     }
     ledger.sweepIfDue(cache);
     return ledger;
+  }
+
+  /** Plumbing that has no cache in a field is writing to one that it was handed. */
+  private static boolean keepsACache(Class<?> writer) {
+    try {
+      return Stream.<Class<?>>iterate(
+              writer.isHidden() ? writer.getNestHost() : writer,
+              Objects::nonNull,
+              Class::getEnclosingClass)
+          .flatMap(type -> Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass))
+          .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+          .anyMatch(field -> CACHE.matcher(field.getGenericType().getTypeName()).find());
+    } catch (NoClassDefFoundError | TypeNotPresentException namesAnAbsentClass) {
+      return false;
+    }
   }
 
   private static Ledger ofEarlierEntries(Map<?, ?> cache) {

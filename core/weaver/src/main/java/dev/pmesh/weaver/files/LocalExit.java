@@ -88,6 +88,10 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     return new LocalExit("file:" + Path.of(path).toAbsolutePath().normalize());
   }
 
+  static LocalExit nativeCode(String name) {
+    return new LocalExit("native:" + name);
+  }
+
   /** Checks the name of a new folder. One on the way to a listed file tells nothing. */
   static void checkFolder(Zone zone, String path) throws IOException {
     LocalExit inside = new LocalExit(file(path).name + "/");

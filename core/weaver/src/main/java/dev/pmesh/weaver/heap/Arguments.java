@@ -8,7 +8,7 @@ import org.objectweb.asm.Type;
 final class Arguments {
   private static final Pattern OUTPUT =
       Pattern.compile(
-          "java/(lang/(Appendable|StringBuilder|StringBuffer)|io/\\w*(Writer|OutputStream))");
+          "java/(lang/(Appendable|StringBuilder|StringBuffer)|io/\\w*(Writer|OutputStream|PrintStream))");
 
   private static final Pattern READS_AN_OUTPUT =
       Pattern.compile("append|insert|contentEquals|compareTo|<init>|makeConcat.*");
@@ -90,6 +90,7 @@ final class Arguments {
   private static boolean mayHaveAStamp(Type type) {
     return Code.isReference(type)
         && (Treatment.of(type.getInternalName()) != Treatment.PLUMBING
-            || Role.HOLDER.lists(type.getInternalName()));
+            || Role.HOLDER.lists(type.getInternalName())
+            || Keeping.mayBeStamped(type.getInternalName()));
   }
 }

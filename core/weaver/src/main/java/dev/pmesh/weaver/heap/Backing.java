@@ -58,6 +58,12 @@ final class Backing {
   private static final Set<String> UNTYPED_LINKS =
       Set.of("java.util.Arrays$ArrayList.a", "java.nio.DirectByteBuffer.att");
 
+  /** The fields by which a DOM's node leads to its document, and a slice to Netty's buffer. */
+  private static final Pattern TO_THE_WHOLE =
+      Pattern.compile(
+          ".*\\.xerces\\.internal\\.dom\\.\\w+ (ownerDocument|ownerNode|rootNode)"
+              + "|io\\.netty\\.buffer\\.ByteBuf (buffer|buf|parent)");
+
   private static final PerClass<Backing> BY_CLASS =
       new PerClass<>() {
         @Override
@@ -117,7 +123,8 @@ final class Backing {
     this.inert =
         !type.isArray()
             && Treatment.of(base.getName(), base.getClassLoader()) == Treatment.PLUMBING
-            && !Role.HOLDER.covers(base);
+            && !Role.HOLDER.covers(base)
+            && !Role.BUFFER.covers(base);
     this.hashTable =
         HashMap.class.isAssignableFrom(type)
             || ConcurrentHashMap.class.isAssignableFrom(type)
@@ -177,11 +184,19 @@ final class Backing {
    */
   private static @Nullable Field linkOf(Class<?> type, boolean container) {
     return fieldsOf(type).stream()
-        .filter(field -> leadsToContents(field) && (container || isAnOutput(field)))
+        .filter(
+            field ->
+                leadsToTheWhole(field)
+                    || (leadsToContents(field) && (container || isAnOutput(field))))
         .min(
             Comparator.comparing((Field field) -> !field.getName().startsWith("this$"))
-                .thenComparing(field -> !isAnOutput(field)))
+                .thenComparing(field -> !isAnOutput(field))
+                .thenComparing(field -> !field.getName().equals("ownerDocument")))
         .orElse(null);
+  }
+
+  private static boolean leadsToTheWhole(Field field) {
+    return TO_THE_WHOLE.matcher(field.getType().getName() + " " + field.getName()).matches();
   }
 
   private static boolean isAnOutput(Field field) {

@@ -33,6 +33,9 @@ final class Call extends Site {
   /** For {@code computeIfAbsent}: the site of the values that follow from their keys alone. */
   final @Nullable Site derived;
 
+  /** For a {@code set}: whether its value is written out in the code. */
+  final boolean givesAConstant;
+
   /** A race loses an entry, which is then worked out again. */
   private @Nullable Seen recent;
 
@@ -45,13 +48,19 @@ final class Call extends Site {
    *
    * @param holder the field that the receiver was loaded from, if that is known
    */
-  Call(Position position, MethodInsnNode call, boolean used, @Nullable FieldInsnNode holder) {
+  Call(
+      Position position,
+      MethodInsnNode call,
+      boolean used,
+      @Nullable FieldInsnNode holder,
+      boolean givesAConstant) {
     super(position, holder, call.owner);
     this.owner = call.owner;
     this.name = call.name;
     this.descriptor = call.desc;
     this.opcode = call.getOpcode();
     this.used = used;
+    this.givesAConstant = givesAConstant;
     this.derived = name.equals("computeIfAbsent") ? new Site(position, holder, owner) : null;
     this.wrapper = Callbacks.wrapperFor(call);
     this.takesAFunction =

@@ -13,10 +13,12 @@ import dev.pmesh.weaver.authors.Treatment;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -85,6 +87,7 @@ final class CallWeaver {
   }
 
   static void weave(Body body, Body.Step step, Site.Position position) {
+    NativeCall.weave(body, step, position);
     if (step.code() instanceof MethodInsnNode call && leavesWovenCode(call, body.loader)) {
       new CallWeaver(body, step, position, call).weave();
     } else if (step.code() instanceof InvokeDynamicInsnNode join
@@ -125,6 +128,9 @@ final class CallWeaver {
     Type[] types = Type.getArgumentTypes(call.desc);
     boolean checksItsCaller =
         call.owner.matches("java/lang/(Class|reflect/(Method|Constructor)|invoke/.*)");
+    if (NativeCall.ownerOf(call, loader) != null) {
+      return true;
+    }
     return !checksItsCaller
         && (hasAnEffect(call)
             || Arrays.stream(types).anyMatch(type -> type.getSort() == Type.ARRAY)
@@ -141,6 +147,9 @@ final class CallWeaver {
   /** Whether the call may read or write its receiver, or its class if it has none. */
   private static boolean hasAnEffect(MethodInsnNode call) {
     if (call.getOpcode() == INVOKESTATIC) {
+      if (Effects.namesALogger(call.name, call.desc)) {
+        return true;
+      }
       return call.owner.startsWith("java/")
           ? JDK_SETTING.matcher(call.name).matches()
           : (STATIC_SETTING.matcher(call.name).matches()
@@ -152,7 +161,9 @@ final class CallWeaver {
     return !call.name.equals(Code.CONSTRUCTOR)
         && !call.name.equals("getClass")
         && !call.name.equals("hasNext")
-        && (Treatment.of(call.owner) != Treatment.PLUMBING || Role.names(call.owner));
+        && (Treatment.of(call.owner) != Treatment.PLUMBING
+            || Role.names(call.owner)
+            || Keeping.mayConcern(call));
   }
 
   private boolean needsABarrier(BasicValue receiver) {
@@ -276,7 +287,9 @@ final class CallWeaver {
     int last = types.length - 1;
     Type result = Type.getReturnType(call.desc);
     boolean used = result.getSize() > 0 && !Code.isIn(step.next(), POP, POP2);
-    Call site = new Call(position, call, used, isStatic() ? null : Origins.field(receiver()));
+    Call site =
+        new Call(
+            position, call, used, isStatic() ? null : Origins.field(receiver()), givesAConstant());
 
     InsnList code =
         Code.of(holder(), Code.op(DUP), Code.store(receiver), reference(0), reference(last));
@@ -304,6 +317,24 @@ final class CallWeaver {
             reference(0),
             Code.hook("after")));
     return code;
+  }
+
+  /** Whether the only argument of a {@code set} is written out in the code. */
+  private boolean givesAConstant() {
+    if (!call.name.equals("set")) {
+      return false;
+    }
+    int at = body.steps.indexOf(step) - 1;
+    if (body.steps.get(at).code() instanceof MethodInsnNode box
+        && box.name.equals("valueOf")
+        && box.desc.matches("\\([ZIJ]\\).*")) {
+      at--;
+    }
+    // Where two ways meet, the step before the value is a jump.
+    AbstractInsnNode value = body.steps.get(at).code();
+    return at > 0
+        && !(body.steps.get(at - 1).code() instanceof JumpInsnNode)
+        && (Code.isIn(value, ACONST_NULL, Opcodes.LDC) || value.getOpcode() == Opcodes.GETSTATIC);
   }
 
   /** Gives the object whose stamp the call uses. */

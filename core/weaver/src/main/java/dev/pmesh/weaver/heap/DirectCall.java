@@ -40,6 +40,10 @@ public final class DirectCall implements Effect {
     return stamp == null ? Label.PUBLIC : stamp.label();
   }
 
+  public String name() {
+    return call.name();
+  }
+
   public Object receiver() {
     return receiver;
   }

@@ -301,7 +301,7 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected Runnable onEnterBlindly(int site) {
-    BlindRun method = (BlindRun) Site.numbered(site);
+    Runnable method = (Runnable) Site.numbered(site);
     method.run();
     return method;
   }

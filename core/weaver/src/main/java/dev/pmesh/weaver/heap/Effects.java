@@ -49,12 +49,35 @@ final class Effects {
         return null;
       };
 
+  /** It gives back either the caller's object, which it keeps, or one that it has kept. */
+  private record Interning(Call call) implements Effect {
+    @Override
+    public Effect before(Object interner, @Nullable Object first, @Nullable Object last) {
+      return this;
+    }
+
+    @Override
+    public void after(Object interner, @Nullable Object given, @Nullable Object result) {
+      if (result == given) {
+        Stamps.writeKey(interner, given, call);
+      } else {
+        Actor.take(Stamps.ofKey(interner, given));
+      }
+    }
+  }
+
   private Effects() {}
 
   /** Null if the call needs no barrier. */
   static @Nullable Effect of(Call call, Class<?> receiver) {
     if (call.isStatic() && call.isNamed(GIVES_A_CONTEXT)) {
       return ASKS_THE_REQUEST;
+    }
+    if (call.isStatic() && namesALogger(call.name(), call.descriptor())) {
+      return (owner, name, last) -> {
+        Stamps.write(Stores.LOGGERS, call);
+        return null;
+      };
     }
     if (call.isStatic() && receiver == String.class) {
       return Role.names(call.owner())
@@ -89,8 +112,15 @@ final class Effects {
     if (backing.isFrozen()) {
       return backing.reading;
     }
-    if (backing.isInert() || Role.SERVICE.covers(receiver)) {
-      return call.isUsed() && Role.REQUEST.covers(receiver) ? ASKS_THE_REQUEST : null;
+    boolean serves = Role.SERVICE.covers(receiver);
+    if (serves || backing.isInert() || Role.BUFFER.covers(receiver)) {
+      if (Role.REQUEST.covers(receiver)) {
+        return call.isUsed() ? ASKS_THE_REQUEST : null;
+      }
+      return serves ? null : Keeping.effectOf(call, base, backing);
+    }
+    if (Role.INTERNER.covers(receiver) && call.name().equals("intern")) {
+      return new Interning(call);
     }
     if (ConcurrentMap.class.isAssignableFrom(base) && base.getClassLoader() != null) {
       return CacheUse.effectOf(call, receiver);
@@ -105,6 +135,12 @@ final class Effects {
       return new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
     }
     return Parsing.isDoneBy(base) ? new Parsing(call, backing, 0) : backing.reading;
+  }
+
+  /** Whether a static method leaves its text among the names of all loggers. */
+  static boolean namesALogger(String name, String descriptor) {
+    return (name.equals("getLogger") || name.equals("getLog"))
+        && descriptor.startsWith("(Ljava/lang/String;");
   }
 
   /** Whether the call would only read one of the JDK's containers. */

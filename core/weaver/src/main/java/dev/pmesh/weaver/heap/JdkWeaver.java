@@ -23,13 +23,17 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
@@ -110,6 +114,9 @@ final class JdkWeaver {
           .map(Type::getInternalName)
           .filter(name -> !IS_A_VIEW.matcher(name).matches())
           .collect(Collectors.toUnmodifiableSet());
+
+  /** To store, they show other items to a comparator, whose failure may tell of those. */
+  private static final Pattern IS_SORTED = Pattern.compile(".*(TreeMap|SkipListMap|PriorityQueue)");
 
   private static final Pattern HAS_KEYS = Pattern.compile(".*(?<!Identity)Hash(Map|table)");
   private static final Set<String> BY_KEY = Set.of("get", "getOrDefault", "containsKey");
@@ -281,6 +288,11 @@ final class JdkWeaver {
       return;
     }
     weaveForShown(type, method);
+    if (IS_SORTED.matcher(type).matches()
+        && (method.access & ACC_PUBLIC) != 0
+        && Effects.STORES.matcher(method.name).matches()) {
+      readOnAThrow(type, method);
+    }
     if (BY_KEY.contains(method.name) && HAS_KEYS.matcher(type).matches()) {
       atReturns(
           method,
@@ -298,6 +310,18 @@ final class JdkWeaver {
     } else if (READS.matcher(method.name).matches()) {
       atReturns(method, () -> readContents(type));
     }
+  }
+
+  private static void readOnAThrow(String type, MethodNode method) {
+    LabelNode start = new LabelNode();
+    LabelNode thrown = new LabelNode();
+    Object[] stack = {"java/lang/Throwable"};
+    method.instructions.insert(start);
+    method.instructions.add(
+        Code.of(thrown, new FrameNode(Opcodes.F_FULL, 1, new Object[] {type}, 1, stack)));
+    method.instructions.add(readContents(type));
+    method.instructions.add(Code.op(Opcodes.ATHROW));
+    method.tryCatchBlocks.add(new TryCatchBlockNode(start, thrown, thrown, null));
   }
 
   private static void weaveForShown(String type, MethodNode method) {

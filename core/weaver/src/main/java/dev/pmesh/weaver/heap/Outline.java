@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.weaver.authors.Treatment;
+import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,7 @@ record Outline(
     List<String> supertypes,
     Set<String> fields,
     Set<String> methods,
+    Set<String> natives,
     Set<String> yields,
     boolean keepsAScope) {
   private static final Map<ClassLoader, Map<String, Optional<Outline>>> BY_LOADER =
@@ -85,6 +87,10 @@ record Outline(
         Stream.concat(Stream.of(file.superName), file.interfaces.stream()).toList(),
         file.fields.stream().map(field -> field.name).collect(Collectors.toUnmodifiableSet()),
         file.methods.stream()
+            .map(method -> method.name + method.desc)
+            .collect(Collectors.toUnmodifiableSet()),
+        file.methods.stream()
+            .filter(method -> Modifier.isNative(method.access))
             .map(method -> method.name + method.desc)
             .collect(Collectors.toUnmodifiableSet()),
         VariableWeaver.methodsThatYield(file),

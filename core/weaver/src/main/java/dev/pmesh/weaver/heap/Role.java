@@ -46,6 +46,12 @@ enum Role {
       "java.util.logging.LogRecord",
       "java.lang.foreign.MemorySegment",
       "org.slf4j.Marker"),
+  /** Plumbing that keeps all that is written to it, until its pool hands it out again. */
+  BUFFER("io.netty.buffer.ByteBuf"),
+  /** Plumbing that keeps the sum of the numbers that it is given. */
+  COUNTER("java.util.concurrent.Semaphore"),
+  /** It keeps the first of equal objects, for all who bring another. */
+  INTERNER("com.google.common.collect.Interner"),
   /** It passes on what it is given and keeps none, though its methods sound as if they stored. */
   SERVICE(
       "org.springframework.(jdbc|data|kafka|jms|amqp|messaging|transaction).*Operations",

@@ -5,6 +5,8 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
 import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.util.List;
@@ -22,6 +24,9 @@ public final class Stores implements Weaving {
 
   /** For the end of a pipe that is read, the one that is written. */
   private static final Map<Object, Object> SINKS = new MapMaker().weakKeys().makeMap();
+
+  /** Stands for the names of all loggers. */
+  static final Object LOGGERS = new Object();
 
   private static final ClassValue<Site> SITES =
       new ClassValue<>() {
@@ -52,6 +57,17 @@ public final class Stores implements Weaving {
     weaver.advise("sun.nio.ch.SinkChannelImpl", named("write"), Write.class);
     weaver.advise("sun.nio.ch.SourceChannelImpl", named("read"), Read.class);
 
+    String channels = "java.nio.channels.Channels$";
+    weaver.advise(channels + "WritableByteChannelImpl", named("write"), WriteBelow.class);
+    weaver.advise(channels + "ReadableByteChannelImpl", named("read"), ReadBelow.class);
+    weaver.adviseIfPresent(
+        "io.netty.buffer.AbstractReferenceCountedByteBuf", named("resetRefCnt"), Reuse.class);
+    weaver.advise("ch.qos.logback.classic.LoggerContext", named("getLoggerList"), Loggers.class);
+    weaver.advise(
+        "org.apache.logging.log4j.core.LoggerContext", named("getLoggers"), Loggers.class);
+    weaver.advise("java.util.logging.LogManager", named("getLoggerNames"), Loggers.class);
+    weaver.advise("java.lang.Throwable", named("addSuppressed"), Write.class);
+    weaver.advise("java.lang.Throwable", named("getSuppressed"), ReadInAZone.class);
     String zip = "jdk.nio.zipfs.ZipFileSystem";
     weaver.advise(zip, namedOneOf("checkWritable", "update"), Write.class);
     weaver.advise(zip, named("endRead"), Read.class);
@@ -77,6 +93,48 @@ public final class Stores implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object store) {
       Actor.take(Stamps.inTheTable(SINKS.getOrDefault(store, store)));
+    }
+  }
+
+  static final class WriteBelow {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("out") Object stream) {
+      Backing.writeThrough(stream, SITES.get(stream.getClass()));
+    }
+  }
+
+  static final class ReadBelow {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.FieldValue("in") Object stream) {
+      Backing.readThrough(stream);
+    }
+  }
+
+  /** A pool hands the buffer out as a new one. */
+  static final class Reuse {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object buffer) {
+      Cell cell = Cells.find(buffer);
+      if (cell != null) {
+        cell.forgetContents();
+      }
+    }
+  }
+
+  static final class Loggers {
+    @Advice.OnMethodExit(inline = false)
+    static void exit() {
+      Actor.pass(Stamps.inTheTable(LOGGERS));
+    }
+  }
+
+  /** Code in no zone is shown no failure's message, and need not keep a label for it. */
+  static final class ReadInAZone {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object failure) {
+      if (Custody.peekZone() != null && Pass.current() == null) {
+        Actor.take(Stamps.inTheTable(failure));
+      }
     }
   }
 

@@ -19,8 +19,9 @@ final class ThreadSlot {
    * What is known of one thread's value.
    *
    * @param neutral a flag or number that was there with no label, to which code may reset it
+   * @param finder the last request that read that value, and so can put back what it found
    */
-  private record Content(@Nullable Stamp stamp, @Nullable Object neutral) {}
+  private record Content(@Nullable Stamp stamp, @Nullable Object neutral, long finder) {}
 
   private ThreadSlot() {}
 
@@ -29,7 +30,7 @@ final class ThreadSlot {
       case "get", "getIfExists" -> (local, first, last) -> read(local, call);
       case "set", "remove" ->
           (local, first, value) -> {
-            write(local, value, Actor.stamp(call));
+            write(local, value, Actor.stamp(call), call.givesAConstant);
             return null;
           };
       default -> null;
@@ -50,20 +51,31 @@ final class ThreadSlot {
     if (known == null) {
       return new FirstValue(call, Custody.reads());
     }
+    if (known.stamp == null && known.neutral != null && known.finder != request()) {
+      shadow(local).set(new Content(null, known.neutral, request()));
+    }
     Actor.take(known.stamp);
     return null;
   }
 
-  private static void write(Object local, @Nullable Object value, @Nullable Stamp stamp) {
+  private static long request() {
+    return Actor.request(Custody.peekZone());
+  }
+
+  /** A value that happens to equal the neutral one is no reset, and has its writer's label. */
+  private static void write(
+      Object local, @Nullable Object value, @Nullable Stamp stamp, boolean constant) {
     ThreadLocal<@Nullable Content> shadow = shadow(local);
     Content before = shadow.get();
     Object neutral = before == null ? null : before.neutral;
+    long finder = before == null ? Stamp.SEVERAL : before.finder;
+    boolean mayReset = constant || (finder != Stamp.SEVERAL && finder == request());
     if (value == null) {
       shadow.set(null);
-    } else if (isScalar(value) && (stamp == null || value.equals(neutral))) {
-      shadow.set(new Content(null, value));
+    } else if (isScalar(value) && (stamp == null || (mayReset && value.equals(neutral)))) {
+      shadow.set(new Content(null, value, request()));
     } else {
-      shadow.set(new Content(value instanceof Sealed ? null : stamp, neutral));
+      shadow.set(new Content(value instanceof Sealed ? null : stamp, neutral, finder));
     }
   }
 
@@ -85,7 +97,7 @@ final class ThreadSlot {
     @Override
     public void after(Object local, @Nullable Object first, @Nullable Object value) {
       if (value != null) {
-        write(local, value, Custody.reads() == readsBefore ? null : Actor.stamp(call));
+        write(local, value, Custody.reads() == readsBefore ? null : Actor.stamp(call), false);
       }
     }
   }

@@ -241,7 +241,7 @@ public final class LogWeaving implements Weaving {
     @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(0))
     static @Nullable Map<String, String> enter(
         @Advice.Argument(0) @Nullable Map<String, String> values) {
-      if (values == null || Exits.holder() == null) {
+      if (values == null || Marks.holder() == null) {
         return values;
       }
       Map<String, String> marked = new HashMap<>();

@@ -40,9 +40,14 @@ public final class Marks {
     return value == null ? null : ALL.get(value);
   }
 
+  /** As {@link Exits#holder}, also where exits are not guarded. */
+  static @Nullable Zone holder() {
+    return Zone.find().filter(zone -> !Exits.isPublic(zone.label())).orElseGet(Exits::holder);
+  }
+
   /** A marked copy if this thread's zone holds data. The string itself may be a shared literal. */
   static @Nullable String copy(@Nullable String value) {
-    Zone holder = value == null ? null : Exits.holder();
+    Zone holder = value == null ? null : holder();
     if (holder == null || Pass.current() != null) {
       return value;
     }

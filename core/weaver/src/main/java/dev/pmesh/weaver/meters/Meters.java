@@ -37,6 +37,8 @@ public final class Meters implements Weaving {
   /** A client's tags that repeat the address that it was given, in which there may be data. */
   private static final Set<String> ADDRESSES = Set.of("uri", "url", "path");
 
+  private static final Set<String> LISTS = Set.of("getMeters", "forEachMeter");
+
   static final Members ID = new Members("getId");
   private static final Members CONTEXT = new Members("getContext");
   private static final Members NAME = new Members("getName");
@@ -81,6 +83,11 @@ public final class Meters implements Weaving {
     if (amounts != null && !Custody.current().hasZone()) {
       label = label.join(amounts.settle());
     }
+    // Data may have chosen among literals. Those are shown to a scrape, with no number.
+    DirectCall call = DirectCall.current();
+    if (call != null && LISTS.contains(call.name())) {
+      Mark.take(ID.of(meter), ORIGIN);
+    }
     return Label.PUBLIC.covers(label)
         || (Custody.current().hasZone() && !isForABinder() && Custody.gain(label, ORIGIN));
   }
@@ -108,6 +115,10 @@ public final class Meters implements Weaving {
         if (isPrometheus(registry.getClass())) {
           Mark.of(SCRAPED.of(registry)).join(label);
         }
+      }
+      DirectCall call = callFor(given);
+      if (call != null && !label.covers(call.label())) {
+        Mark.of(id).join(call.label());
       }
       if (ledger != null) {
         ledger.record(id, id, label, true);

@@ -71,11 +71,10 @@ public final class Queues implements Weaving {
       "(take|poll|relaxedPoll|peek|remove|get)(First|Last)?|element|pop";
   private static final String LOOKS =
       "drain(To)?|forEach|(descendingI|i|spli)terator|(parallelS|s)tream|to(Array|String)"
-          + "|contains(All)?|retainAll|remove(All|If|(First|Last)Occurrence)?";
+          + "|size|isEmpty|remainingCapacity|contains(All)?|retainAll|remove(All|If|(First|Last)Occurrence)?";
 
-  /** These tell how many items there are, and nothing of any one. */
-  private static final String COUNTS =
-      "size|isEmpty|remainingCapacity|clear|comparator|\\w+WaitingConsumer(Count)?";
+  /** These tell nothing of the items, not even how many there are. */
+  private static final String TELL_NOTHING = "clear|comparator|\\w+WaitingConsumer(Count)?";
 
   /** These have queues for their own use, in every call. */
   private static final List<String> INNER_QUEUES =
@@ -96,7 +95,7 @@ public final class Queues implements Weaving {
       for (String kind : kinds) {
         String queue = "java.util.concurrent." + kind;
         // A method that a later JDK adds is taken to show items.
-        var looks = not(nameMatches(PUTS + "|" + COUNTS));
+        var looks = not(nameMatches(PUTS + "|" + TELL_NOTHING));
         declare((methods, advice) -> weaver.adviseIfPresent(queue, methods, advice), looks);
         weaver.adviseIfPresent(queue, named("writeObject"), Look.class);
         weaver.adviseIfPresent(

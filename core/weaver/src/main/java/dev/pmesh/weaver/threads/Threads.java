@@ -46,6 +46,8 @@ public final class Threads implements Weaving {
     weaver.advise(
         "java.util.concurrent.ThreadPerTaskExecutor", named("newThread"), MakeForATask.class);
     weaver.advise("java.lang.Runtime", named("addShutdownHook"), AddHook.class);
+    // A loader may register an action for each class, so this advice must have its own beforehand.
+    Object[] unused = {AddCleaner.enter(Threads::new), Custody.forLater()};
     weaver.advise("java.lang.ref.Cleaner", named("register"), AddCleaner.class);
     for (String queue : Queues.BLOCKING) {
       weaver.advise(
@@ -152,8 +154,6 @@ public final class Threads implements Weaving {
       // The JDK registers an action to link each lambda, so this path must have none.
       if (action == null
           || action.getClass().getClassLoader() == null
-          // Boot's loader registers one for each class that it loads, those below among them.
-          || action.getClass().getName().startsWith("org.springframework.boot.loader.")
           || Author.of(action.getClass()) != Author.APPLICATION) {
         return action;
       }

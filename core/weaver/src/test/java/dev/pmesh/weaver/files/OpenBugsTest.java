@@ -14,8 +14,6 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
 import com.google.common.net.InetAddresses;
-import com.sun.jna.Function;
-import com.sun.jna.NativeLibrary;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
@@ -100,13 +98,5 @@ class OpenBugsTest {
               () -> app.inPublic(() -> after.connect(ads.getLocalSocketAddress()).get()));
       ExpectedFailure.of("K63", () -> assertThat(refusal).isNull());
     }
-  }
-
-  @Test
-  void aWriteByNativeCode() throws Exception {
-    Path unlisted = dir.resolve(FAITH);
-    Function mkdir = NativeLibrary.getInstance("c").getFunction("mkdir");
-    app.withFaith(() -> mkdir.invokeInt(new Object[] {unlisted.toString(), 0700}));
-    ExpectedFailure.of("native-writes-unchecked", () -> assertThat(unlisted).doesNotExist());
   }
 }

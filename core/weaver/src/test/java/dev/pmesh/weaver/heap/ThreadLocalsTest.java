@@ -54,7 +54,27 @@ class ThreadLocalsTest extends MeshFixture {
     request(() -> busy.set(!busy.get() && !readReligion().isEmpty()));
     assertRaises(busy::get);
     assertRaises(() -> busy.set(readReligion().isEmpty()));
+    assertRaises(busy::get);
+    assertRaises(
+        () -> {
+          readReligion();
+          busy.set(false);
+        });
     assertDoesNotRaise(busy::get);
+  }
+
+  @Test
+  void norHasAValueThatARequestFindsAndPutsBack() throws Exception {
+    local.set("tea");
+    request(
+        () -> {
+          Object found = local.get();
+          local.set(readReligion());
+          local.set(found);
+        });
+    assertDoesNotRaise(local::get);
+    request(() -> local.set(readReligion().isEmpty() ? "coffee" : "tea"));
+    assertRaises(local::get);
   }
 
   @Test

@@ -176,11 +176,8 @@ class AgentStartTest {
           }
         };
         """;
-    Path folder = Files.createDirectories(dir.resolve("org/springframework/boot/loader"));
-    String source =
-        "package org.springframework.boot.loader;"
-            + LAUNCHER.replace("getSystemClassLoader());", cleaning);
-    String launcher = Files.writeString(folder.resolve("Launcher.java"), source).toString();
+    String source = LAUNCHER.replace("getSystemClassLoader());", cleaning);
+    String launcher = Files.writeString(dir.resolve("Launcher.java"), source).toString();
     assertSucceeds(
         java(NO_ATTACH, AgentJar.option(), "-cp", dir.toString(), launcher, CLASS_PATH, SERVICE));
   }

@@ -1,0 +1,105 @@
+package dev.pmesh.weaver.heap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Array;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ObjIntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledForJreRange;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Native code gets data only if the policy lists it. */
+@Timeout(120)
+class NativeCodeTest {
+  private static final class Libc {
+    static {
+      Native.register(Libc.class, "c");
+    }
+
+    static native int mkdir(String path, int mode);
+  }
+
+  private static List<ObjIntConsumer<String>> ways() {
+    return List.of(
+        (path, mode) -> assertThat(Libc.mkdir(path, mode)).isZero(),
+        Libc::mkdir,
+        (path, mode) ->
+            NativeLibrary.getInstance("c")
+                .getFunction("mkdir")
+                .invokeInt(new Object[] {path, mode}));
+  }
+
+  @Test
+  void eachWayIntoItIsASink(@TempDir Path dir) throws Exception {
+    try (var app = new GuardedProcess()) {
+      var ways = ways();
+      for (ObjIntConsumer<String> way : ways) {
+        Path open = dir.resolve("open" + ways.indexOf(way));
+        Path secret = dir.resolve("secret" + ways.indexOf(way));
+        app.mesh.apply(GuardedProcess.policy("native:*", "ads"));
+        app.inPublic(() -> way.accept(open.toString(), 0700));
+        assertThat(open).exists();
+        assertThatThrownBy(() -> app.withFaith(() -> way.accept(secret.toString(), 0700)))
+            .isInstanceOf(UncheckedIOException.class);
+        assertThat(secret).doesNotExist();
+      }
+      app.mesh.apply(
+          GuardedProcess.policy("native:c", "matchmaking", "native:dev.*", "matchmaking"));
+      for (ObjIntConsumer<String> way : ways) {
+        Path secret = dir.resolve("secret" + ways.indexOf(way));
+        app.withFaith(() -> way.accept(secret.toString(), 0700));
+        assertThat(secret).exists();
+        var later = app.labelAfter(() -> way.accept(secret + "-later", 0700));
+        assertThat(app.mesh.policy().categories(later)).contains("religion");
+      }
+    }
+  }
+
+  @Test
+  @EnabledForJreRange(minVersion = 22)
+  void soIsAForeignFunction() throws Exception {
+    try (var app = new GuardedProcess()) {
+      MethodHandle getpid = downcall("getpid");
+      app.inPublic(() -> assertThat(catchThrowable(getpid::invokeWithArguments)).isNull());
+      app.withFaith(
+          () ->
+              assertThatThrownBy(getpid::invokeWithArguments).hasMessageContaining("native:dev."));
+    }
+  }
+
+  /** By reflection, as these sources are for Java 17. */
+  private static MethodHandle downcall(String function) throws Exception {
+    List<Class<?>> types = new ArrayList<>();
+    for (String name :
+        "Linker SymbolLookup FunctionDescriptor MemoryLayout MemorySegment Linker$Option"
+            .split(" ", -1)) {
+      types.add(Class.forName("java.lang.foreign." + name));
+    }
+    Object linker = types.get(0).getMethod("nativeLinker").invoke(null);
+    Object symbols = types.get(0).getMethod("defaultLookup").invoke(linker);
+    var address =
+        (Optional<?>) types.get(1).getMethod("find", String.class).invoke(symbols, function);
+    Object shape =
+        types
+            .get(2)
+            .getMethod("ofVoid", types.get(3).arrayType())
+            .invoke(null, Array.newInstance(types.get(3), 0));
+    return (MethodHandle)
+        types
+            .get(0)
+            .getMethod("downcallHandle", types.get(4), types.get(2), types.get(5).arrayType())
+            .invoke(linker, address.orElseThrow(), shape, Array.newInstance(types.get(5), 0));
+  }
+}
