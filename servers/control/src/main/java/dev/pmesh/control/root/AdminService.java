@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 
 /** The admin API, as any root serves it. {@link Access} has checked the caller's role. */
@@ -129,7 +130,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
 
   @Override
   public void getDirectory(Empty request, StreamObserver<Directory> out) {
-    Replies.one(out, () -> consensus.read().view().directory());
+    Replies.one(out, () -> consensus.read().directoryWithDoubts());
   }
 
   @Override
@@ -155,7 +156,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
 
   @Override
   public void backup(Empty request, StreamObserver<Chunk> out) {
-    Replies.chunks(out, () -> StateFile.encode(consensus.read().save()));
+    Replies.chunks(out, () -> StateFile.encode(consensus.read().backUp()));
   }
 
   private ClusterStatus status() {
@@ -171,6 +172,8 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                     .addAllObserving(view.policy().rules().observing())
                     .setDirectory(view.directory()));
     Directory directory = status.getDirectory();
+    Optional<Ledger> ledger = consensus.local();
+    long edition = ledger.map(known -> known.inForce().edition()).orElse(0L);
     List<NodeStatus> nodes = survey.take(directory, SURVEY_PATIENCE).join();
     long fenced =
         Rosters.fenced(directory.getRoster(), nodes.stream().map(NodeStatus::getRoot).toList());
@@ -185,7 +188,18 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         showVersions(shown.getAsWardenBuilder(), version);
       }
     }
-    return status.setFenced(Math.min(version.applyAsLong(fenced), status.getVersion())).build();
+    status.setFenced(Math.min(version.applyAsLong(fenced), status.getVersion()));
+    boolean behind = status.getFenced() == status.getVersion() && fenced < edition;
+    return status.setFencingChoices(behind && !isFencedSoon(edition, ledger.orElseThrow())).build();
+  }
+
+  /** Where members choose all the time, some edition is always on its way. */
+  private boolean isFencedSoon(long edition, Ledger ledger) {
+    try {
+      return new FenceWatch(edition, ledger, survey, channels).follow(step -> {}).isPresent();
+    } catch (StatusRuntimeException noMajority) {
+      return false;
+    }
   }
 
   /** Turns the editions that leases count by into versions. Lost ones stay as they are. */
