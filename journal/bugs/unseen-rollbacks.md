@@ -22,3 +22,15 @@ No further fix was found. Two ideas were weighed on paper.
 
 - *Counts at the roots before each acknowledgement,* shared by all commits of a few milliseconds. That is exact for one store. But writes would stop with the roots, which reserves exist to prevent, and a whole site still passes.
 - *A sign of a power cut,* such as a new boot id. Machines that are put back to their snapshots start anew too.
+
+## Three promises that cannot all hold
+
+The two runs of [the last second](../witness.md#the-last-second) leave the same bytes everywhere. So one of these has to go, and each has a fix that would drop it.
+
+| Given up | By | What it would cost |
+| --- | --- | --- |
+| A site comes back from a power cut with no operator | Reading under high-water labels after any crash of two or three copies, until a vouch | Nothing on a request's path, and `LastCommit` could go. But until the vouch, tables of mixed rows are closed to ads, and whatever carriers copy from them keeps the higher label for good. |
+| Writes go on while the roots are away | A token at the roots before each labelled write is acknowledged | Two more commits for each such write, and none in an outage of the roots |
+| No label weakens when two disks go back to the last second | Today's code | The row is served with the value and label that it had at that instant |
+
+Neither fix has been built or measured, so the bug is open and not given up. The first is the one to try.
