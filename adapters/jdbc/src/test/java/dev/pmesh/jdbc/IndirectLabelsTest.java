@@ -2,11 +2,11 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -181,9 +181,34 @@ class IndirectLabelsTest extends OnDatabase {
   }
 
   @Test
-  void rollbackBehindALockOnTheTombstonesLabelsItsRowsThoughItsGuardEnds() throws Exception {
-    List<String> label = afterRollbackBehind("LOCK pmesh.tombstones, ads_picks IN SHARE MODE");
-    ExpectedFailure.of("K23", () -> assertThat(label).contains("location"));
+  void commitBehindALockThatStopsARollbacksPledgeLeavesTheSameRows() throws Exception {
+    site.write("INSERT INTO ads_picks VALUES (1, '')");
+    site.write("INSERT INTO notes (id) VALUES (2)", "location");
+    Connection app = site.connection("app");
+    app.setAutoCommit(false);
+    for (boolean locked : List.of(true, false)) {
+      try (Scope scope = site.enter("app")) {
+        Site.run(app, "UPDATE ads_picks SET body = 'a' WHERE id = 1");
+        Site.run(app, "SELECT id FROM notes WHERE id = 2");
+        try (Connection holder =
+            site.lock(locked ? "LOCK pmesh.tombstones IN SHARE MODE" : "SELECT")) {
+          Future<Throwable> commit =
+              site.inBackground(
+                  () -> {
+                    try (Scope same = scope.zone().bind()) {
+                      return catchThrowable(app::commit);
+                    }
+                  });
+          // The rollback that follows waits for the same lock.
+          String waits =
+              "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'pmesh.bury'";
+          Site.patiently().until(() -> commit.isDone() || !site.admin(waits).isEmpty());
+          holder.rollback();
+          assertThat(outcome(commit) != null).isEqualTo(locked);
+        }
+      }
+      assertThat(site.admin("SELECT body FROM ads_picks")).containsExactly(locked ? "" : "a");
+    }
   }
 
   /** The label of a row whose rollback a location chose, if the guard ends before the lock does. */

@@ -1,11 +1,8 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -19,7 +16,6 @@ class UntouchedRowsTest extends OnDatabase {
     site.write("INSERT INTO ads_log (what) VALUES ('Oslo')", "location");
     String read = "SELECT what FROM ads_log WHERE id = 1";
     assertThat(site.ask("ads", read).rows()).containsExactly("Oslo");
-
 
     String click = "WITH w AS (INSERT INTO ads_log (what) VALUES ('a click')) SELECT 1";
     assertBlocked(() -> site.write(click, "clicks"));
@@ -59,6 +55,7 @@ class UntouchedRowsTest extends OnDatabase {
     }
     var after = site.admin(label);
     assertThat(after).isEqualTo(before);
-assertThat(site.admin(label.replace("= 2", "= 1")).get(0)).contains(StoredLabel.text(site.mesh.label("profile", "religion")));
+    assertThat(site.admin(label.replace("= 2", "= 1")).get(0))
+        .contains(StoredLabel.text(site.mesh.label("profile", "religion")));
   }
 }

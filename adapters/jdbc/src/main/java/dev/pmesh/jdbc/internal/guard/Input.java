@@ -5,13 +5,16 @@ import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Sql;
+import java.sql.SQLException;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +88,27 @@ record Input(
     Destination destination = store.under(policy);
     return destination.carrier()
         || destination.letsThrough(Whose.nobodys(policy, held(policy, row)));
+  }
+
+  /**
+   * What the table's rows would have with a label for them all, as far as it may hold them now and
+   * then no longer. They are read only if the high-water label leaves room for that.
+   */
+  List<Label> closedBy(Label floor, Policy policy, Access rows) throws SQLException {
+    if (store.under(policy).carrier()) {
+      return List.of();
+    }
+    String most = rows.run("SELECT high_water FROM pmesh.tables WHERE id = ?", table.id()).get(0);
+    if (mayHold(policy, StoredLabel.parse(most).label().join(floor))) {
+      return List.of();
+    }
+    return rows
+        .run("SELECT DISTINCT " + StoredLabel.COLUMN + " FROM " + table.relation().sqlName())
+        .stream()
+        .map(row -> StoredLabel.parse(row).label())
+        .filter(row -> mayHold(policy, row) && !mayHold(policy, row.join(floor)))
+        .map(floor::join)
+        .toList();
   }
 
   /**

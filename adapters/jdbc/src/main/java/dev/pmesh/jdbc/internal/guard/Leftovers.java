@@ -96,7 +96,7 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
                       table,
                       () -> leaveToCaller(held, grounds, raise(range, parameters, grounds)));
           if (!raised) {
-            transaction.ending().raiseFloorAtCommit(table, grounds);
+            new TableLabels(session, plans, plan.whole()).raiseFloor(grounds);
             leaveToCaller(held, grounds, null);
           }
           return raised;

@@ -39,12 +39,17 @@ record Relabelling(Session session, List<Debt> debts) {
   /** Others wait for the spare connection meanwhile. */
   private static final String BE_IMPATIENT = "SET LOCAL lock_timeout = '1s'";
 
+  /** Takes the locks of a pledge in one round trip, and changes nothing. */
+  private static final String TRY_LOCKS =
+      "SELECT set_config('lock_timeout', '1s', true); INSERT INTO pmesh.tombstones SELECT g.* FROM pmesh.tombstones g, pmesh.tables WHERE false";
+
   private static final Logger log = LoggerFactory.getLogger(Relabelling.class);
 
   private record Rise(Table table, Label label, boolean whole) {}
 
   /** In the transaction, so that the labels and the rows take effect together. */
   void beforeCommit() throws SQLException {
+    requirePledgeable();
     for (Debt debt : debts) {
       if (!debt.undone()) {
         for (Label row : outcomes(debt, session.own())) {
@@ -92,6 +97,14 @@ record Relabelling(Session session, List<Debt> debts) {
         session.database().close();
       }
     }
+  }
+
+  /**
+   * A lock that keeps a rollback from its pledge must keep a commit from its rows too. They are
+   * then the same whichever end was chosen, though the process may not live to label them.
+   */
+  private void requirePledgeable() throws SQLException {
+    session.access().run(TRY_LOCKS);
   }
 
   /** One that meets a lock does not stop the others. */
@@ -273,6 +286,9 @@ record Relabelling(Session session, List<Debt> debts) {
       for (String row : rows.run(query, "[" + debt.keys() + "]")) {
         labels.add(debt.label().join(StoredLabel.parse(row).label()));
       }
+    }
+    if (debt.extent() == Extent.ANY_ROW) {
+      labels.addAll(debt.table().closedBy(debt.label(), policy, rows));
     }
     return labels;
   }

@@ -20,7 +20,7 @@ record TableLabels(Session session, Plans plans, Input whole) {
     admit(label);
     transaction.ending().confirmAtCommit();
     if (!everyReadHas(label)) {
-      transaction.ending().raiseFloorAtCommit(whole.table(), label);
+      raiseFloor(label);
     }
     if (transaction.isCallers()) {
       transaction.decision().wroteAnyRow(whole, label, gate.zone());
@@ -32,7 +32,7 @@ record TableLabels(Session session, Plans plans, Input whole) {
     Gate gate = session.readers().gate();
     Transaction transaction = session.transaction();
     if (!everyReadHas(grounds)) {
-      transaction.ending().raiseFloorAtCommit(whole.table(), grounds);
+      raiseFloor(grounds);
       if (transaction.isCallers()) {
         Label covered = whole.held(gate.policy(), label);
         transaction.decision().leftAlone(whole, covered, gate.zone(), grounds, null);
@@ -68,6 +68,17 @@ record TableLabels(Session session, Plans plans, Input whole) {
     if (rises) {
       session.database().raise(session.beside(), plans.schema(), table, label.anonymous());
     }
+  }
+
+  /** Has the commit give every row a label. Blocks the write if that would close one of them. */
+  void raiseFloor(Label label) throws SQLException {
+    Gate gate = session.readers().gate();
+    Ending ending = session.transaction().ending();
+    Label due = label.join(ending.floorOf(whole.table()));
+    for (Label row : whole.closedBy(due, gate.policy(), session.own())) {
+      session.transaction().holdings().add(gate, whole, row);
+    }
+    ending.raiseFloorAtCommit(whole.table(), label);
   }
 
   boolean everyReadHas(Label label) {

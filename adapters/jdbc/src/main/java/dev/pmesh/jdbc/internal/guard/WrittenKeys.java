@@ -20,7 +20,9 @@ record WrittenKeys(Table table) {
   /** The longest that a batch's result has room for. */
   static final int BATCH_LENGTH = 250;
 
-  private static final Column PLACE = new Column("ctid", "tid");
+  /** Each partition numbers its places anew. */
+  private static final List<Column> PLACE =
+      List.of(new Column("ctid", "tid"), new Column("tableoid", "oid"));
 
   boolean byPlace() {
     return table.relation().primaryKey().isEmpty();
@@ -172,7 +174,7 @@ record WrittenKeys(Table table) {
     List<Column> all = table.relation().columns();
     List<String> names = table.relation().columnNames();
     return byPlace()
-        ? List.of(PLACE)
+        ? PLACE
         : table.relation().primaryKey().stream().map(key -> all.get(names.indexOf(key))).toList();
   }
 }
