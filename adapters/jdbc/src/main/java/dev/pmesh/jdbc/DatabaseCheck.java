@@ -2,6 +2,7 @@ package dev.pmesh.jdbc;
 
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Standing;
@@ -39,7 +40,9 @@ public final class DatabaseCheck {
       FROM pg_hba_file_rules WHERE auth_method IN ('trust', 'ident')
       """;
 
-  private static final String SETTINGS = Queries.resource(DatabaseCheck.class, "settings.sql");
+  private static final String SETTINGS =
+      Queries.resource(DatabaseCheck.class, "settings.sql")
+          .replace("{quiet-log.sql}", GuardRole.QUIET_LOG);
 
   private static final String SETTINGS_IN_FILES =
       "SELECT coalesce(jsonb_object_agg(name, setting), '{}') FROM pg_file_settings WHERE applied";

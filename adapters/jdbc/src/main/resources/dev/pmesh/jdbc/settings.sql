@@ -7,15 +7,7 @@ WITH safe (name, pattern, harm) AS (
     ('fsync', 'on', 'a crash can lose labels'),
     ('synchronous_commit', 'on|true|yes|1|remote_apply', 'a crash or a failover can lose labels')
   ) own (name, pattern, harm)
-  UNION ALL SELECT unnest(names::text[]), pattern, 'the server''s log can hold values' FROM (VALUES
-    ('{log_min_messages}', 'log|fatal|panic'),
-    ('{log_min_error_statement}', 'panic'),
-    ('{log_error_verbosity}', 'terse'),
-    ('{log_statement,pgaudit.log}', 'none'),
-    ('{pgaudit.role}', ''),
-    ('{log_min_duration_statement,log_min_duration_sample,auto_explain.log_min_duration}', '-1 *(ms)?'),
-    ('{log_transaction_sample_rate}', '[0.]+'),
-    ('{debug_print_parse,debug_print_rewritten,debug_print_plan}', 'of+|f\w*|no*|0')) logs (names, pattern)),
+  UNION ALL SELECT name, pattern, 'the server''s log can hold values' FROM ({quiet-log.sql}) logs),
 given (name, value, scope) AS (
   -- The others come below. A module's settings are missing from pg_settings until it is loaded.
   SELECT name, current_setting(name, true), '' FROM safe

@@ -82,6 +82,24 @@ class PureFunctionsTest extends OnDatabase {
     }
   }
 
+  @Test
+  void functionInCIsUsedOnlyIfItsExtensionIsKnown() throws SQLException {
+    site.admin(
+        """
+    CREATE EXTENSION intarray;
+    CREATE FUNCTION tabulate(text) RETURNS SETOF record LANGUAGE c IMMUTABLE AS '$libdir/tablefunc', 'crosstab';
+    CREATE FUNCTION count_of(int[]) RETURNS int LANGUAGE c IMMUTABLE AS '$libdir/_int', 'icount'""");
+    site.mesh.apply("pure_functions: [icount, count_of, tabulate]\n" + Site.POLICY);
+    assertThat(site.ask("ads", "SELECT icount(ARRAY[7, 8])").rows()).containsExactly("2");
+    for (String call :
+        List.of(
+            "count_of(ARRAY[7, 8])",
+            "* FROM tabulate('SELECT 1, 1, faith FROM public.members') AS (n int, faith text)")) {
+      assertThatThrownBy(() -> site.ask("ads", "SELECT " + call))
+          .hasMessageContaining("written in C");
+    }
+  }
+
   private void define(String body) throws SQLException {
     site.admin(
         "SET search_path = public; CREATE OR REPLACE FUNCTION f(m int) RETURNS text "

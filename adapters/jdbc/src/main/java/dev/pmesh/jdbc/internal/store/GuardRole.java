@@ -31,6 +31,15 @@ public final class GuardRole {
         WHEN has_table_privilege((SELECT oid FROM pg_class WHERE relname = 'tombstones'
           AND relnamespace = to_regnamespace('pmesh')), 'INSERT') THEN '' END""";
 
+  /** A query for the settings that keep values out of the server's log. */
+  public static final String QUIET_LOG = Queries.resource(GuardRole.class, "quiet-log.sql");
+
+  /** Only a superuser can change those, so a guard cannot replace them as it does the others. */
+  private static final String LOGGING =
+      "(SELECT string_agg(name || ' is ' || value, ', ') FROM ("
+          + QUIET_LOG
+          + ") safe, current_setting(name, true) value WHERE value !~* ('^(' || pattern || '|)$'))";
+
   private static final String INSPECT =
       Arrays.stream(Setting.values())
           .map(Setting::query)
@@ -38,7 +47,7 @@ public final class GuardRole {
               Collectors.joining(
                   ", ",
                   "SELECT pg_backend_pid(), current_setting('" + ISOLATION + "'), " + ROLE + ", ",
-                  ""));
+                  ", " + LOGGING));
 
   /** The server frees a silent client's locks after 10 s, also if it was sending just then. */
   private static final String KEEP_ALIVE =
@@ -107,6 +116,14 @@ public final class GuardRole {
     int column = 4;
     for (Setting setting : Setting.values()) {
       settings.put(setting.key(), setting.choose(connection, found.getString(column++)));
+    }
+    String logging = found.getString(column);
+    if (logging != null) {
+      throw new SQLException(
+          "the server's log would get values, as "
+              + logging
+              + ": it needs log_min_messages = log, log_min_error_statement = panic, log_error_verbosity = terse, and no logging of statements",
+          "55000");
     }
     // A pooler makes up the id that it tells its client, so as to pass cancellations on.
     if (found.getInt(1) != driver.getBackendPID()) {

@@ -41,6 +41,12 @@ final class Purity {
   private static final Set<String> HARMLESS_EXTENSIONS =
       Vocabulary.words("citext fuzzystrmatch hstore ltree pg_trgm pgcrypto unaccent uuid-ossp");
 
+  /**
+   * Its other ones whose immutable functions read none. Nothing shows what any other C code does.
+   */
+  private static final Set<String> COMPUTING_EXTENSIONS =
+      Vocabulary.words("btree_gin btree_gist cube earthdistance intarray isn seg");
+
   private final Dependencies dependencies;
   private final String stamp;
   private final Map<Subject, Optional<String>> flaws = new ConcurrentHashMap<>();
@@ -153,8 +159,10 @@ final class Purity {
     } else if (function.id < Dependencies.FIRST_USER_ID
         || HARMLESS_EXTENSIONS.contains(Objects.toString(function.extension))) {
       return null;
-    } else if (function.language.equals("c") && !function.immutable) {
-      return "is written in C and is not immutable";
+    } else if (function.language.equals("c")
+        && !(function.immutable
+            && COMPUTING_EXTENSIONS.contains(Objects.toString(function.extension)))) {
+      return "is written in C, and is no immutable function of an extension that the guard knows";
     } else if (!Set.of("internal", "c", "sql", "plpgsql").contains(function.language)) {
       return "is written in " + function.language + ", which the guard cannot read";
     } else if (function.text == null) {
