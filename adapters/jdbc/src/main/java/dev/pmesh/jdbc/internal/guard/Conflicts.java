@@ -20,6 +20,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,12 +236,27 @@ final class Conflicts {
       }
     }
     raise(plans, tables, label);
+    link(plans, tables, plan.analysis().advisory());
     raiseIds(plans, plan.analysis().advisory() ? List.of(LockLabels.ADVISORY) : List.of(), label);
   }
 
   /** Raises the lock labels of some tables. Views have none. */
   void raise(Plans plans, List<Table> tables, Label label) throws SQLException {
     raiseIds(plans, tables.stream().map(Table::id).filter(id -> id > 0).toList(), label);
+  }
+
+  /** Call before a statement locks rows in some tables by what it reads in the others. */
+  void link(Plans plans, List<Table> tables, boolean withAdvisory) throws SQLException {
+    SortedSet<Integer> inputs =
+        new TreeSet<>(tables.stream().map(Table::id).filter(id -> id > 0).toList());
+    SortedSet<Integer> lockable = new TreeSet<>(inputs);
+    if (withAdvisory) {
+      lockable.add(LockLabels.ADVISORY);
+    }
+    List<List<Integer>> due = plans.locks().unlinked(lockable, inputs);
+    if (!due.isEmpty()) {
+      plans.locks().link(session.beside(), due);
+    }
   }
 
   private void raiseIds(Plans plans, List<Integer> ids, Label lockers) throws SQLException {

@@ -13,8 +13,13 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs queries, and finds the labels of their rows in the cheapest way that is complete. */
-record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
-  private static final String REMOVAL = "SELECT pmesh.removal()";
+record Reads(
+    Session session, Runner runner, ReadPlan plan, Parameters parameters, String lastRemoval) {
+  static final String REMOVAL = "SELECT pmesh.removal()";
+
+  Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
+    this(session, runner, plan, parameters, session.database().lastRemoval());
+  }
 
   Outcome run() throws SQLException {
     Lookup lookup = plan.lookup();
@@ -36,10 +41,7 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
         rows,
         labels.addAll(0, rows, plan.width() + 1) == 1
             ? labels
-            : session
-                .transaction()
-                .ownWrites(footprint)
-                .addList(runner.probe(footprint, parameters)));
+            : session.transaction().ownWrites(footprint).addList(probe()));
   }
 
   private Outcome lookUp(Lookup lookup) throws SQLException {
@@ -49,6 +51,10 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
     RowLabels labels = lookup.labels(own, row.getString(plan.width() + 2));
     row.beforeFirst();
     return delivered(own != null ? row : new FirstRows(row, 0).as(ResultSet.class), labels);
+  }
+
+  private String probe() throws SQLException {
+    return runner.probeAfter(lastRemoval, plan.footprint(), parameters);
   }
 
   private Outcome delivered(ResultSet rows, RowLabels labels) throws SQLException {
@@ -78,7 +84,7 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
     if (full != null) {
       rows = runner.query(full, false, parameters).getResultSet();
       if (!plan.full().read(rows, keys, labels)) {
-        labels.addList(runner.probe(footprint, parameters));
+        labels.addList(probe());
       }
     } else if (covered) {
       rows = withoutRowLabels(streamed, labels);
@@ -87,7 +93,7 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
           session.transaction().isRelayed() ? plan.small().fetch(runner, parameters) : null;
       // The first portion fixes the query's snapshot, so the probe comes after all its rows.
       rows = small != null ? small : runner.query(plan.streamed(), true, parameters).getResultSet();
-      labels.addList(runner.probe(footprint, parameters));
+      labels.addList(probe());
     } else {
       Runner.Probed both = runner.probedQuery(plan.bare(), footprint, parameters);
       rows = both.rows();
@@ -143,7 +149,7 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
           || !Clearance.isWhole(most, sources, i)
           || !sources.fixed().get(i).covers(most.label())) {
         plan.noteUncoveredBy(policy);
-        labels.addList(runner.probe(footprint, parameters));
+        labels.addList(probe());
         break;
       }
     }

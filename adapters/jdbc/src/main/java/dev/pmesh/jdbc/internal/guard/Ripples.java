@@ -100,6 +100,7 @@ final class Ripples {
     Gate gate = session.readers().gate();
     Label ahead = gate.zone().label().join(read(session, parameters).check(gate.zone()));
     session.transaction().conflicts().raise(plans, footprint.relations(), ahead);
+    session.transaction().conflicts().link(plans, footprint.relations(), false);
     session.database().noteWrite();
     return session
         .transaction()

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.PreferQueryMode;
 
 /** Runs the driver's statements on behalf of one of the caller's, with that one's settings. */
@@ -93,11 +94,14 @@ final class Runner {
     boolean together =
         sql.parameters().size() + probe.parameters().size() <= Limits.PARAMETERS
             && probe.text().length() + parameters.bytes(probe.parameters()) <= UNREAD_BYTES;
+    String removal = database.lastRemoval();
     Statement statement = execution.run(together ? footprint.after(sql) : sql);
     ResultSet rows = statement.getResultSet();
     long count = statement.getLargeUpdateCount();
     return new Probed(
-        rows, count, together ? text(trailing(statement)) : probe(footprint, parameters));
+        rows,
+        count,
+        together ? text(trailing(statement)) : probeAfter(removal, footprint, parameters));
   }
 
   /** Runs one of the guard's statements, which the caller's timeout and cancellation also end. */
@@ -201,6 +205,30 @@ final class Runner {
   String probe(Footprint footprint, Parameters parameters) throws SQLException {
     try (PreparedStatement probe = physical.prepareStatement(footprint.probe().text())) {
       return text(execute(probe, footprint.probe(), parameters).getResultSet());
+    }
+  }
+
+  /**
+   * The same after a query. If that has committed, no lock has kept an erasure from taking its
+   * rows' tombstones away since.
+   *
+   * @param removal what {@link Database#lastRemoval} gave before the query
+   */
+  String probeAfter(String removal, Footprint footprint, Parameters parameters)
+      throws SQLException {
+    if (physical.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE
+        || footprint.inputs().stream().allMatch(input -> input.range() == null)) {
+      return probe(footprint, parameters);
+    }
+    Sql both = Sql.concat(footprint.probe(), "; " + Reads.REMOVAL);
+    try (PreparedStatement probe = physical.prepareStatement(both.text())) {
+      String labels = text(execute(probe, both, parameters).getResultSet());
+      String now = text(trailing(probe));
+      if (!now.equals(removal)) {
+        database.noteRemoval(now);
+        throw Stop.INPUT_ROSE.exception();
+      }
+      return labels;
     }
   }
 

@@ -58,6 +58,7 @@ public final class Database implements AutoCloseable {
   private final Future<?> ticks;
   private volatile @Nullable Known known;
   private @Nullable Mark verifiedMark;
+  private volatile String lastRemoval = "";
   private volatile boolean written;
   private volatile boolean verified;
   private int ticksSinceWrite = Integer.MAX_VALUE / 2;
@@ -109,6 +110,15 @@ public final class Database implements AutoCloseable {
 
   public LastCommit lastCommit() {
     return lastCommit;
+  }
+
+  /** The last transaction that is known to have removed an erased member's tombstones. */
+  public String lastRemoval() {
+    return lastRemoval;
+  }
+
+  public void noteRemoval(String transaction) {
+    lastRemoval = transaction;
   }
 
   public ServerClock clock() {

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.store;
 
+import com.google.common.collect.Sets;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -7,6 +8,8 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -21,8 +24,12 @@ public final class LockLabels {
 
   private static final String RAISE =
       "SELECT pmesh.bury(-id, 0, 0, '-', ?) FROM unnest(?::int[]) id WHERE pmesh.at(?) IS NULL";
+  private static final String LINK =
+      "SELECT pmesh.bury(-id, -input, 0, '-', '-') FROM unnest(?::int[], ?::int[]) links (id, input) WHERE pmesh.at(?) IS NULL";
   private static final String READ =
-      "SELECT label FROM pmesh.tombstones WHERE tbl = ANY (?::int[]) AND slot = 0";
+      """
+  SELECT coalesce(high_water, label) FROM pmesh.tombstones LEFT JOIN pmesh.tables ON id = -slot
+  WHERE tbl = ANY (?::int[]) AND slot <= 0""";
 
   /** The far end of each foreign key of some tables, in either direction. */
   private static final String TIED =
@@ -42,6 +49,9 @@ public final class LockLabels {
 
   /** By table id, what the stored label is known to cover. */
   private final Map<Integer, Label> known = new ConcurrentHashMap<>();
+
+  /** Pairs of ids that are known to be {@linkplain #link linked}. */
+  private final Set<List<Integer>> linked = ConcurrentHashMap.newKeySet();
 
   private record Tie(String schema, String name, String highWater, List<String> columns) {}
 
@@ -64,6 +74,28 @@ public final class LockLabels {
     int[] ids = tables.stream().mapToInt(id -> id).distinct().sorted().toArray();
     access.run(RAISE, StoredLabel.text(label), ids, schema.stamp());
     tables.forEach(id -> known.merge(id, label, Label::join));
+  }
+
+  /**
+   * The pairs of a locked table and another input that have yet to be {@linkplain #link linked}.
+   */
+  public List<List<Integer>> unlinked(SortedSet<Integer> locked, SortedSet<Integer> inputs) {
+    return Sets.cartesianProduct(locked, inputs).stream()
+        .filter(pair -> !pair.get(0).equals(pair.get(1)) && !linked.contains(pair))
+        .toList();
+  }
+
+  /**
+   * Has each conflict on a table carry the high-water label of an input that chooses its locks. An
+   * input's row can gain a label after {@link #raise} and before the lock.
+   */
+  public void link(Access access, List<List<Integer>> pairs) throws SQLException {
+    access.run(
+        LINK,
+        pairs.stream().mapToInt(pair -> pair.get(0)).toArray(),
+        pairs.stream().mapToInt(pair -> pair.get(1)).toArray(),
+        schema.stamp());
+    linked.addAll(pairs);
   }
 
   /**
