@@ -2,10 +2,12 @@ package dev.pmesh.jdbc;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Table;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,11 +25,11 @@ final class ErasedKeys {
       FROM pmesh.erasing e LEFT JOIN pmesh.tombstones USING (tbl, slot, key)
       JOIN pmesh.tables ON id = tbl JOIN pg_class c ON c.oid = rel GROUP BY 1""";
 
-  private static final String READERS =
+  private static final String USERS =
       """
       SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
       WHERE datname = current_database() AND relation = ?::regclass
-        AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')""";
+        AND mode = ANY (?::text[])""";
 
   private static final String REMOVE =
       """
@@ -39,6 +41,8 @@ final class ErasedKeys {
   private static final String TELL_STANDBYS =
       "SELECT setval('pmesh.last_removal', pg_current_xact_id()::text::int8) WHERE ?";
 
+  private static final String WRITING = "{RowExclusiveLock}";
+  private static final String READING = "{AccessShareLock,RowShareLock,RowExclusiveLock}";
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
@@ -57,7 +61,7 @@ final class ErasedKeys {
             DUE,
             row ->
                 new Due(row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)))) {
-      if (due.labelled && !readersEnd(operator, due.table, deadline)) {
+      if (due.labelled && !usersEnd(operator, due.table, READING, deadline)) {
         inUse.add(due.table);
       } else {
         Locks.briefly(
@@ -71,12 +75,28 @@ final class ErasedKeys {
     return inUse;
   }
 
-  private static boolean readersEnd(Connection operator, String table, long deadline)
+  /**
+   * Waits for the transactions that may hold a row from before an erasure. Gives the tables in
+   * which some go on.
+   */
+  static List<String> awaitWriters(Connection operator, Collection<Table> tables)
       throws SQLException {
-    Set<String> earlier = new HashSet<>(Queries.run(operator, READERS, table));
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    List<String> inUse = new ArrayList<>();
+    for (Table table : tables) {
+      if (!usersEnd(operator, table.relation().sqlName(), WRITING, deadline)) {
+        inUse.add(table.name());
+      }
+    }
+    return inUse;
+  }
+
+  private static boolean usersEnd(Connection operator, String table, String modes, long deadline)
+      throws SQLException {
+    Set<String> earlier = new HashSet<>(Queries.run(operator, USERS, table, modes));
     while (!earlier.isEmpty() && System.nanoTime() - deadline < 0) {
       Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
-      earlier.retainAll(Queries.run(operator, READERS, table));
+      earlier.retainAll(Queries.run(operator, USERS, table, modes));
     }
     return earlier.isEmpty();
   }

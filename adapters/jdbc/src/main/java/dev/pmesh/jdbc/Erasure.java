@@ -190,7 +190,14 @@ public final class Erasure {
   public Map<String, Long> erase(String member, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     list(new long[] {Members.refusalKey(member)}, new String[0]);
+    List<String> written = ErasedKeys.awaitWriters(operator, tables.keySet());
     Outcome outcome = erase(asOperator(() -> spellings(member, true)), who, audit);
+    tables.keySet().stream()
+        .filter(table -> written.contains(table.name()))
+        .forEach(
+            table ->
+                outcome.left.putIfAbsent(
+                    table, "an open transaction may hold them, so run the command again"));
     try {
       return finish(outcome, true);
     } catch (IncompleteException e) {

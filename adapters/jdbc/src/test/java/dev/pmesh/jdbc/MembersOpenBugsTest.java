@@ -50,17 +50,6 @@ class MembersOpenBugsTest extends OnDatabase {
   }
 
   @Test
-  void anInsertThatComputesItsMemberBringsNobodyBack() throws SQLException {
-    site.mesh.erase(99);
-    try (Connection operator = site.operator()) {
-      new Erasure(operator, site.mesh.enforcer("app").gate().policy()).repeat("ops", record -> {});
-    }
-    site.write("INSERT INTO notes (id, body) SELECT id + 98, 'hers' FROM members WHERE id = 1");
-    var read = site.ask("matcher", "SELECT body FROM notes").rows();
-    ExpectedFailure.of("erased-rows-return", () -> assertThat(read).isEmpty());
-  }
-
-  @Test
   void aTotalThatIsInsertedIntoATableOfAggregatesCanBeRead() throws SQLException {
     site.ask("ads", "INSERT INTO ads_picks SELECT 1, count(*) FROM members");
     ExpectedFailure.of(

@@ -29,9 +29,14 @@ record Execution(Session session, Plans plans, boolean permittedRowsOnly) {
   }
 
   private Outcome write(Plan plan, Parameters parameters) throws SQLException {
-    return plan instanceof WritePlan write
-        ? new Writes(session, session.runner(), plans, write).run(parameters)
-        : ((CompoundPlan) plan).run(session, parameters);
+    return ErasedRows.around(
+        session,
+        plan,
+        parameters,
+        () ->
+            plan instanceof WritePlan write
+                ? new Writes(session, session.runner(), plans, write).run(parameters)
+                : ((CompoundPlan) plan).run(session, parameters));
   }
 
   private Outcome read(ReadPlan plan, Parameters parameters) throws SQLException {

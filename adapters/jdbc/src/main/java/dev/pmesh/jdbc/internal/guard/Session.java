@@ -259,6 +259,7 @@ final class Session {
           if (!(plan instanceof WritePlan write)
               || !write.isSelfLabelled()
               || write.isAttended()
+              || !ErasedRows.unnamed(gate.policy(), plan, entries).isEmpty()
               || plan.width() > 0) {
             return Optional.empty();
           }
