@@ -163,19 +163,32 @@ public final class Enrolment {
       new Renamings(registry, origin.getKey()).recall(Access.on(operator), origin.getValue());
     }
     registerNames(operator, registry, policy);
-    List<Enrolled> enrolled = addSingly(operator, policy, only);
+    List<Enrolled> enrolled = addSingly(operator, registry, policy, only);
     if (only.isEmpty()) {
       enrolled.addAll(enrolWaiting(operator, operators));
     } else {
       Roles.share(operator, OPEN_SCHEMAS);
     }
-    new OpenTables(operator, policy).follow();
+    followSinks(operator, registry, policy, false);
     return enrolled;
   }
 
-  /** Those that are named or stay open may be in use, so none waits long for its lock. */
-  private static List<Enrolled> addSingly(Connection operator, Policy policy, Set<String> only)
+  /**
+   * Opens and closes tables as a policy's sinks say. If the policy has changed by the time that
+   * this returns, call it again: that change's fence may have missed a table which was opening.
+   *
+   * @param nobodyIsErased unless so, a restored table under {@code subjects} stays closed until its
+   *     {@linkplain Erasure#repeat erasures are repeated}
+   */
+  public static void followSinks(
+      Connection operator, Registry registry, Policy policy, boolean nobodyIsErased)
       throws SQLException {
+    new OpenTables(operator, policy).follow(registry, nobodyIsErased);
+  }
+
+  /** Those that are named or stay open may be in use, so none waits long for its lock. */
+  private static List<Enrolled> addSingly(
+      Connection operator, Registry registry, Policy policy, Set<String> only) throws SQLException {
     for (String name : only) {
       if (Queries.run(
               operator,
@@ -199,7 +212,7 @@ public final class Enrolment {
             () -> {
               enrolled.addAll(add(operator, List.of(table.getValue())));
               if (listed) {
-                open.keepOpen(table.getValue());
+                open.keepOpen(table.getValue(), registry);
               }
               return enrolled;
             });

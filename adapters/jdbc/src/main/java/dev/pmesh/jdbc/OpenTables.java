@@ -1,7 +1,10 @@
 package dev.pmesh.jdbc;
 
-import dev.pmesh.enforcer.exits.Exits;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.jdbc.internal.guard.Whose;
 import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Schema;
@@ -9,11 +12,15 @@ import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.OpenTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Tables that clients with no guard may use. The policy has a sink {@code unguarded:DATABASE.TABLE}
@@ -24,6 +31,10 @@ final class OpenTables {
       """
       SELECT c.oid, nspname, relname, pmesh.name_of(rel), open, concat_ws(',', high_water, floor, doubt)
       FROM pmesh.tables JOIN pg_class c ON c.oid = rel JOIN pg_namespace n ON n.oid = relnamespace""";
+
+  /** Those that a restore has closed, and that no erasure has been through since. */
+  private static final String RESTORED =
+      "SELECT pmesh.name_of(rel) FROM pmesh.tables WHERE swept ^@ 'dumped'";
 
   private final Connection operator;
   private final Policy policy;
@@ -50,31 +61,84 @@ final class OpenTables {
   }
 
   boolean isListed(String table) {
-    return Exits.entry(policy, sinkOf(table)).isPresent();
+    return OpenTable.isListed(policy, sinkOf(table));
   }
 
   /**
    * Call in the transaction that enrols a listed table, so that its clients are never turned away.
    */
-  void keepOpen(String sqlName) throws SQLException {
+  void keepOpen(String sqlName, Registry registry) throws SQLException {
     for (Entry table : entries(TABLES + " WHERE rel = ?::regclass", sqlName)) {
       Optional<String> objection = toStayingOpen(table);
       if (objection.isPresent()) {
         throw new SQLException(objection.get(), "42501");
       }
+      note(table, registry);
       Queries.run(operator, "SELECT pmesh.reopen(" + table.oid + ")");
     }
   }
 
-  /** Opens and closes tables as the policy says. */
-  void follow() throws SQLException {
+  /**
+   * Opens and closes tables as the policy says. The roots hear of each before it opens, and after
+   * it has closed. One that a restore may have given erased members' rows is opened only once they
+   * are gone.
+   */
+  void follow(Registry registry, boolean nobodyIsErased) throws SQLException {
+    Set<String> open = new HashSet<>();
+    List<String> unswept = nobodyIsErased ? List.of() : Queries.run(operator, RESTORED);
     for (Entry table : all()) {
-      boolean allowed = isListed(table.name) && toStayingOpen(table).isEmpty();
+      boolean allowed =
+          isListed(table.name)
+              && toStayingOpen(table).isEmpty()
+              && (table.open
+                  || !unswept.contains(table.name)
+                  || Whose.of(policy, load(table)) == null);
+      if (allowed) {
+        open.add(note(table, registry));
+      }
       if (allowed != table.open) {
         Locks.briefly(
             operator, "SELECT pmesh.%s(%s)".formatted(allowed ? "reopen" : "shut", table.oid));
       }
     }
+    noteClosed(registry, schema.database(), open);
+  }
+
+  /** Takes back the notes of a database's tables, except those under some keys. */
+  static void noteClosed(Registry registry, String database, Set<String> open) throws SQLException {
+    for (String key : registry.labels(OpenTable.prefixOf(database)).keySet()) {
+      if (!open.contains(key)) {
+        set(registry, key, new byte[0]);
+      }
+    }
+  }
+
+  /** Gives the note's key. */
+  @CanIgnoreReturnValue
+  private String note(Entry table, Registry registry) throws SQLException {
+    OpenTable noted = described(table);
+    registry.raise(noted.key(), table.held.label());
+    set(registry, noted.key(), noted.encode());
+    return noted.key();
+  }
+
+  private static void set(Registry registry, String key, byte[] value) throws SQLException {
+    byte[] was = registry.get(key).orElse(null);
+    if (!Arrays.equals(was, value)
+        && !registry.compareAndSet(key, was, value)
+        && !Arrays.equals(registry.get(key).orElse(null), value)) {
+      throw new SQLException(
+          "another enrolment is opening or closing tables: run this again", "40001");
+    }
+  }
+
+  private OpenTable described(Entry entry) throws SQLException {
+    Table table = load(entry);
+    return new OpenTable(
+        schema.database(),
+        entry.name,
+        HighWater.keyOf(schema.database(), table.key()),
+        table.qualifiedSourceNames());
   }
 
   /** One sentence for each table that is open or listed, and must not be open. */
@@ -92,22 +156,17 @@ final class OpenTables {
 
   /** The objection to giving such clients what a table holds now. */
   Optional<String> toRelease(Entry table) throws SQLException {
-    if (!isListed(table.name)) {
-      return objection(table, "the policy has no sink " + sinkOf(table.name));
-    }
-    Label label = label(table);
-    Destination sink = sink(table);
-    return sink.letsThrough(label) ? Optional.empty() : objection(table, sink.why(label).text());
+    return described(table).objection(policy, stored(table)).flatMap(why -> objection(table, why));
   }
 
   /** All that a read of it could carry. */
   Label label(Entry entry) throws SQLException {
-    Table table = load(entry);
-    return table.sourceNames(table.relation().columnNames()).stream()
-        .flatMap(name -> table.sourcesOf(policy, name))
-        .reduce(entry.held.label(), Label::join)
-        .join(
-            table.source(policy).orElse(entry.held.predates() ? policy.anything() : Label.PUBLIC));
+    return described(entry).label(policy, stored(entry));
+  }
+
+  private Label stored(Entry entry) throws SQLException {
+    boolean unknown = entry.held.predates() && load(entry).source(policy).isEmpty();
+    return entry.held.label().join(unknown ? policy.anything() : Label.PUBLIC);
   }
 
   /** Guards check their writes only against the table, so that must admit no more than the sink. */
@@ -140,11 +199,11 @@ final class OpenTables {
   }
 
   private Destination sink(Entry table) {
-    return policy.destination(sinkOf(table.name)).asExit();
+    return policy.compiled().destination(sinkOf(table.name)).asExit();
   }
 
   private String sinkOf(String table) {
-    return Table.sinkOf(schema.database(), table);
+    return OpenTable.sinkOf(schema.database(), table);
   }
 
   private Table load(Entry table) throws SQLException {

@@ -37,6 +37,7 @@ final class Scripts {
           "printing.sql",
           "migrations.sql",
           "restores.sql",
+          "restored.sql",
           "earlier-releases.sql",
           "grants.sql");
 
@@ -61,7 +62,7 @@ final class Scripts {
 
   private static final String CHANGED =
       "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel) OR pmesh.was_switched_off(rel)"
-          + " OR pmesh.unexplained(rel) <> '{}' OR EXISTS (SELECT FROM pmesh.misfits(rel))";
+          + " OR pmesh.was_unhooked(rel) OR pmesh.unexplained(rel) <> '{}' OR EXISTS (SELECT FROM pmesh.misfits(rel))";
 
   private static final String OPEN_TABLES = "SELECT pmesh.ajar()::oid";
 

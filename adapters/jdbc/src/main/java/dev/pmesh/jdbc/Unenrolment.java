@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Takes the mesh out of a database again. That is a declassification of all that it holds. */
@@ -91,6 +92,7 @@ public final class Unenrolment {
     for (OpenTables.Entry table : all) {
       Locks.briefly(operator, "SELECT pmesh.release(" + table.oid() + ")");
     }
+    OpenTables.noteClosed(registry, found.name(), Set.of());
     Locks.briefly(operator, "SET LOCAL pmesh.busy = on; DROP SCHEMA pmesh CASCADE");
     return all.stream().map(OpenTables.Entry::name).toList();
   }

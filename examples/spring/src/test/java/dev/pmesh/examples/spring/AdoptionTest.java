@@ -93,7 +93,8 @@ class AdoptionTest {
             .contains("profiles -> ad-server: profile.religion does not allow ads");
 
         plain.stop();
-        pmesh.run("policy", "apply", enforcing);
+        assertThat(pmesh.run(1, "policy", "apply", enforcing))
+            .contains("not fenced", "member in profiles");
         pmesh.run("sql", "enrol", "profiles", "--url=" + url);
         assertThat(load.get(FAITH)).startsWith("403");
         assertThatThrownBy(() -> count("member")).hasStackTraceContaining("answers only a guard");

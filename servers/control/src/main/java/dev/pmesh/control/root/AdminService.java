@@ -49,6 +49,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private static final Duration SURVEY_PATIENCE = Duration.ofSeconds(2);
 
   private final Consensus consensus;
+  private final OpenTableFence openTables;
   private final PolicyDesk desk;
   private final CopyDesk copies;
   private final RootList roots;
@@ -60,6 +61,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     this.roots = roots;
     this.copies = copies;
     this.consensus = consensus;
+    this.openTables = new OpenTableFence(consensus);
     this.desk = desk;
     this.survey = new Survey(channels, roots::all);
     this.channels = channels;
@@ -82,6 +84,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                   .follow(out::onNext);
           if (fenced.isPresent()) {
             boolean settled = copies.settle(ledger, version);
+            if (settled) {
+              openTables.require(ledger);
+            }
             out.onNext(fenced.get().setFenced(settled).setCheckingCopies(!settled).build());
           }
         });

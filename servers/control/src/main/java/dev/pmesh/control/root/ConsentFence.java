@@ -14,6 +14,7 @@ import java.io.IOException;
 /** Follows the fences of editions for all callers at once. */
 final class ConsentFence {
   private final Consensus consensus;
+  private final OpenTableFence openTables;
   private final Survey survey;
   private final Channels channels;
   private final FenceTurns.ByStretch turns = new FenceTurns.ByStretch();
@@ -21,6 +22,7 @@ final class ConsentFence {
 
   ConsentFence(Consensus consensus, Survey survey, Channels channels) {
     this.consensus = consensus;
+    this.openTables = new OpenTableFence(consensus);
     this.survey = survey;
     this.channels = channels;
   }
@@ -42,9 +44,11 @@ final class ConsentFence {
     if (ledger.inForce().edition() < edition) {
       throw new IOException("the roots have no edition " + edition);
     }
-    return turns.of(history.getCurrent()).await(edition, oldest -> watch(ledger, oldest))
-        ? FenceProgress.newBuilder().setFenced(true).build()
-        : latest;
+    if (!turns.of(history.getCurrent()).await(edition, oldest -> watch(ledger, oldest))) {
+      return latest;
+    }
+    openTables.require(ledger);
+    return FenceProgress.newBuilder().setFenced(true).build();
   }
 
   private long watch(Ledger ledger, long edition) {

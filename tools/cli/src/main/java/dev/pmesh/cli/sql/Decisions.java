@@ -2,6 +2,7 @@ package dev.pmesh.cli.sql;
 
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.FlowReport;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
@@ -73,8 +74,9 @@ final class Decisions implements AutoCloseable {
     }
   }
 
-  /** A restore may have brought erased members' rows back. */
-  void repeatErasures(Connection operator, Output output) throws SQLException {
+  /** A restore may have brought erased members' rows back. Gives whether anybody is erased. */
+  @CanIgnoreReturnValue
+  boolean repeatErasures(Connection operator, Output output) throws SQLException {
     Policy policy = consent().inForce();
     if (policy.choices().hasErasures()) {
       Erasure erasure = new Erasure(operator, policy, registry());
@@ -87,6 +89,7 @@ final class Decisions implements AutoCloseable {
       }
       erased.forEach((table, rows) -> output.note("Rows erased again in " + table + ": " + rows));
     }
+    return policy.choices().hasErasures();
   }
 
   String firstId() {

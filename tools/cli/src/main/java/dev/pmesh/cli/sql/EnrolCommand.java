@@ -86,7 +86,7 @@ public final class EnrolCommand implements Subcommand {
     Report report;
     try (AdminClient admin = control.client(Role.OPERATOR)) {
       Policy policy = admin.policy();
-      report = enrol(database.primary(control), new RemoteRegistry(admin.registry()), policy);
+      report = enrol(database.primary(control), admin, policy);
     }
     report.withoutSource.forEach(
         table ->
@@ -99,8 +99,9 @@ public final class EnrolCommand implements Subcommand {
     return OK;
   }
 
-  private Report enrol(DataSource primary, Registry registry, Policy policy)
+  private Report enrol(DataSource primary, AdminClient admin, Policy policy)
       throws IOException, SQLException {
+    Registry registry = new RemoteRegistry(admin.registry());
     try (Connection operator = primary.getConnection()) {
       if (schema != null) {
         run(schema, operator);
@@ -114,9 +115,13 @@ public final class EnrolCommand implements Subcommand {
         }
         throw e;
       }
-      if (!policy.rules().consent().names().isEmpty()) {
-        repeatErasures(operator);
-      }
+      boolean nobodyIsErased =
+          policy.rules().consent().names().isEmpty() || repeatErasures(operator);
+      Policy followed;
+      do {
+        followed = admin.policy();
+        Enrolment.followSinks(operator, registry, followed, nobodyIsErased);
+      } while (followed.version() != admin.version());
       Roles.admit(operator, services);
       for (String login : logins) {
         Roles.admitLogin(operator, login);
@@ -139,14 +144,14 @@ public final class EnrolCommand implements Subcommand {
     }
   }
 
-  /** A restored dump needs an enrolment, and no vouch. */
-  private void repeatErasures(Connection operator) throws SQLException {
+  /** A restored dump needs an enrolment, and no vouch. True if nobody is erased. */
+  private boolean repeatErasures(Connection operator) throws SQLException {
     if (control.credentials(Role.ADMIN).identity().role() != Role.ADMIN) {
       output.note("If these rows are from a dump, have an admin run: pmesh consent erase --again");
-      return;
+      return false;
     }
     try (Decisions admin = new Decisions(control)) {
-      admin.repeatErasures(operator, output);
+      return !admin.repeatErasures(operator, output);
     }
   }
 

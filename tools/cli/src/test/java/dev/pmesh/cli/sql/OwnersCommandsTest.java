@@ -10,6 +10,7 @@ import dev.pmesh.local.postgres.Binaries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +63,8 @@ class OwnersCommandsTest {
           "UPDATE notes SET id = 2; ALTER TABLE notes ALTER id TYPE int");
       pmesh(0, "doctor", url);
 
+      aChangeIsNotFencedWhileItForbidsAnOpenTable(url);
+
       assertThat(pmesh(1, "sql", "enrol", "shop", url, "--login", "nobody"))
           .contains("no role nobody");
       assertThat(pmesh(1, "doctor", url.replace(password, "mistyped")))
@@ -75,6 +78,38 @@ class OwnersCommandsTest {
           .contains("no table nots");
       assertThat(pmesh(0, "sql", "enrol", "shop", url, "--table", "notes")).contains("shop: 1");
     }
+  }
+
+  private void aChangeIsNotFencedWhileItForbidsAnOpenTable(String url) throws IOException {
+    String tighter =
+        file(
+            "tighter.yaml",
+            POLICY.replace(
+                "product, allow: [\"*\"]}\n  clicks", "product, allow: [ads]}\n  clicks"));
+    String consent =
+        file("consent.yaml", POLICY + "\nconsent: {matchmaking: opt_out}\nsubjects: {notes: id}");
+    String harmless = file("harmless.yaml", POLICY + "\nopt_outs: []");
+    String unknown =
+        file("unknown.yaml", POLICY.replace("[profile]", "[profile], notes.parish: [religion]"));
+    assertThat(pmesh(1, "policy", "apply", unknown)).contains("no such column");
+    pmesh(0, "policy", "apply", harmless);
+
+    assertThat(pmesh(1, "policy", "apply", tighter)).contains("not fenced", "notes in shop");
+    pmesh(0, "policy", "approve", consent, "--owner=product");
+    assertThat(pmesh(1, "policy", "apply", consent)).contains("not fenced", "notes in shop");
+    assertThat(pmesh(1, "consent", "withdraw", "7", "matchmaking"))
+        .contains("not fenced", "notes in shop");
+    pmesh(0, "sql", "enrol", "shop", url);
+    assertThat(pmesh(1, "doctor", url)).doesNotContain("open to clients", "to close it");
+    pmesh(0, "consent", "withdraw", "7", "matchmaking");
+    pmesh(0, "policy", "apply", consent);
+
+    String first = file("policy.yaml", POLICY);
+    for (String owner : List.of("product", "privacy", "geo")) {
+      pmesh(0, "policy", "approve", first, "--owner=" + owner);
+    }
+    pmesh(0, "policy", "apply", first);
+    pmesh(0, "sql", "enrol", "shop", url);
   }
 
   private String file(String name, String text) throws IOException {

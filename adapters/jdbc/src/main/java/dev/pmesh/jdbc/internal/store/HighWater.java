@@ -252,6 +252,11 @@ public record HighWater(Control control, String database) {
   }
 
   private String prefix() {
-    return "sql/" + database + "/tables/";
+    return keyOf(database, "");
+  }
+
+  /** Where the control plane has a table's. */
+  public static String keyOf(String database, String tableKey) {
+    return "sql/" + database + "/tables/" + tableKey;
   }
 }

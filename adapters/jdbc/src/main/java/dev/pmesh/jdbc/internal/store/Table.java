@@ -7,6 +7,7 @@ import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.protocol.internal.link.OpenTable;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.Relation;
 import java.sql.Array;
@@ -132,7 +133,7 @@ public final class Table {
                 row.getString("unreadable"),
                 row.getString("unwritable"));
     displayName = relation.displayName();
-    openTo = row.getBoolean("open") ? sinkOf(enrolledAs, displayName) : null;
+    openTo = row.getBoolean("open") ? OpenTable.sinkOf(enrolledAs, displayName) : null;
     id = row.getInt("id");
     boolean enrolled = !row.wasNull();
     key = enrolled ? row.getString("key") : "";
@@ -243,11 +244,6 @@ public final class Table {
     return openTo;
   }
 
-  /** The sink that stands for such clients of a table. */
-  public static String sinkOf(String database, String table) {
-    return "unguarded:" + database + "." + table;
-  }
-
   /** Names it in the database's own records. */
   public int id() {
     return id;
@@ -353,6 +349,13 @@ public final class Table {
   /** The policy's labels for one of its {@link #sourceNames}, in every database that has had it. */
   public Stream<Label> sourcesOf(Policy policy, String name) {
     return databases.stream().flatMap(in -> policy.source(in, name).stream());
+  }
+
+  /** Every qualified name under which a source would label it or one of its columns. */
+  public List<String> qualifiedSourceNames() {
+    return Stream.concat(Stream.of(displayName), sourceNames(relation.columnNames()).stream())
+        .flatMap(name -> databases.stream().map(in -> in.name(name)))
+        .toList();
   }
 
   /**
