@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -333,8 +334,7 @@ class SqlClientTest extends OnDatabase {
           u smallserial, v "char" DEFAULT 'x', w money DEFAULT 5)""");
     String add =
         "INSERT INTO t_all (id, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, u)"
-            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?::varbit, ?::jsonb, ?::int[], ?, 1)"
-            + " ON CONFLICT (id) DO UPDATE SET a = excluded.a";
+            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?::varbit, ?::jsonb, ?::int[], ?, 1)";
     @Nullable Object[][] samples = {
       {
         0L,
@@ -377,17 +377,16 @@ class SqlClientTest extends OnDatabase {
       new Object[17]
     };
     String read = "SELECT * FROM t_all WHERE id = ?";
-    long id = 10;
+    AtomicLong ids = new AtomicLong(10);
     for (@Nullable Object[] sample : samples) {
-      sample[0] = id++;
+      sample[0] = ids.getAndIncrement();
+      String padding = " ".repeat(ids.intValue());
       // A text that is new takes the pool.
-      clients.ask("app", add + " ".repeat((int) id), sample).get();
-      String byPool =
-          clients.ask("app", read + " ".repeat((int) id), sample[0]).get().rows().get(0);
-      String padding = " ".repeat((int) id);
-      sample[0] = id++;
+      clients.ask("app", add + padding, sample).get();
+      String byPool = clients.ask("app", read + padding, sample[0]).get().rows().get(0);
       clients.piped(
           () -> {
+            sample[0] = ids.getAndIncrement();
             clients.ask("app", add + padding, sample).get();
             assertThat(clients.ask("app", read + padding, sample[0]).get().rows())
                 .containsExactly("[" + sample[0] + byPool.substring(3));
