@@ -1,7 +1,6 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.spi.Registry;
@@ -11,13 +10,13 @@ import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.RestoreToken;
-import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.OpenTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -43,12 +42,6 @@ public final class Loader {
   private final String who;
   private final Consumer<AuditEvent> audit;
   private @Nullable String id;
-
-  /**
-   * The ids of the tables that were declared as a whole, each with the numbers of the columns that
-   * were untraced before. A renaming changes neither.
-   */
-  private final Map<Integer, List<Integer>> covered = new HashMap<>();
 
   private record Enrolled(
       String name, String key, String sqlName, int id, Label floor, boolean open) {}
@@ -93,16 +86,15 @@ public final class Loader {
   /**
    * Allows inserts, updates and deletes. Since which rows they touch may tell a secret too, every
    * read of a table carries its label from now on, until it is {@linkplain Correction corrected}.
+   * The label also goes for columns that an admitted session retypes, or fills in a transaction of
+   * {@link OperatorSessions}.
    *
    * @param labels for each enrolled table, the label of all that the writes depend on
    */
   public void declare(Map<String, Label> labels) throws SQLException {
     requireAllowed(labels);
     List<Enrolled> tables = announce(labels, "tables written past the guard gain");
-    var untraced = Multimaps.index(UntracedColumns.find(operator), UntracedColumns.Column::table);
     for (Enrolled table : tables) {
-      covered.putIfAbsent(
-          table.id, untraced.get(table.id).stream().map(UntracedColumns.Column::number).toList());
       Label label = labels.getOrDefault(table.name, Label.PUBLIC);
       if (!table.floor.covers(label)) {
         // The lock keeps out any statement that was planned under the old floor.
@@ -130,28 +122,17 @@ public final class Loader {
     OperatorSessions.set(other, SETTING, declaration());
   }
 
-  /**
-   * Ends the declaration. What {@link #declare} stated also goes for columns that were rewritten
-   * since.
-   */
+  /** Ends the declaration. */
   public void end() throws SQLException {
     if (id == null) {
       return;
     }
     // First, as the declaration also covers writes while a table's triggers were off.
-    List<UntracedColumns.Column> untraced;
     try {
-      untraced = UntracedColumns.find(operator);
+      Scripts.catchUp(operator);
     } finally {
       Declarations.end(operator, id);
     }
-    for (UntracedColumns.Column column : untraced) {
-      List<Integer> before = covered.get(column.table());
-      if (before != null && !before.contains(column.number())) {
-        UntracedColumns.open(operator, column.name());
-      }
-    }
-    covered.clear();
   }
 
   /** Undoes {@link #admit}. */
@@ -205,7 +186,7 @@ public final class Loader {
         throw new SQLException("no enrolled table is named " + declared.getKey(), "42P01");
       }
       Destination clients =
-          control.policy().get().destination(Table.sinkOf(database, table.name)).asExit();
+          control.policy().get().destination(OpenTable.sinkOf(database, table.name)).asExit();
       if (table.open && !clients.observes()) {
         requireAllowed(clients, declared.getValue());
       }

@@ -16,6 +16,10 @@ import org.postgresql.core.TransactionState;
  * it is an operator's. These do, and behind a pooler they leave nothing in the session.
  */
 public final class OperatorSessions {
+  /** Only the migration's own transaction can tell what it did, and under which declaration. */
+  private static final String FOLLOW =
+      "DO $$ BEGIN IF to_regproc('pmesh.follow_own') IS NOT NULL THEN PERFORM pmesh.follow_own(); END IF; END $$";
+
   private final DataSource plain;
   private volatile String declaration = "";
 
@@ -75,6 +79,10 @@ public final class OperatorSessions {
         throws SQLException {
       if (Statement.class.isAssignableFrom(method.getReturnType())) {
         mark();
+      } else if (method.getName().equals("commit")
+          && connection.unwrap(BaseConnection.class).getTransactionState()
+              == TransactionState.OPEN) {
+        Queries.run(connection, FOLLOW);
       }
       return forward(connection, method, given == null ? NO_ARGUMENTS : given);
     }

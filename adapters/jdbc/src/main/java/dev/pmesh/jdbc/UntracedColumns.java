@@ -14,11 +14,8 @@ final class UntracedColumns {
 
   private static final String OPEN =
       """
-      UPDATE pmesh.tables SET columns = columns || (
-        SELECT coalesce(jsonb_object_agg(c.key, ARRAY(
-          SELECT entry FROM jsonb_array_elements(c.value) entry WHERE entry <> 'true')), '{}')
-        FROM jsonb_each(columns) c WHERE pmesh.name_of(rel) || '.' || c.key = ?)
-      WHERE starts_with(?, pmesh.name_of(rel) || '.')""";
+    SELECT pmesh.unmark_untraced(rel, ARRAY[substr(given, length(prefix) + 1)])
+    FROM pmesh.tables, concat(pmesh.name_of(rel), '.') prefix, CAST(? AS text) given WHERE starts_with(given, prefix)""";
 
   private UntracedColumns() {}
 
@@ -33,6 +30,6 @@ final class UntracedColumns {
   /** The caller sees to the audit. */
   static void open(Connection operator, String column) throws SQLException {
     Locks.briefly(
-        operator, () -> Queries.run(operator, "SELECT pmesh.new_epoch(); " + OPEN, column, column));
+        operator, () -> Queries.run(operator, "SELECT pmesh.new_epoch(); " + OPEN, column));
   }
 }

@@ -41,6 +41,20 @@ BEGIN
   END IF;
 END $$;
 
+CREATE INDEX IF NOT EXISTS tables_open ON pmesh.tables (id) WHERE open;
+
+-- All that guards have written where this client can read it with no guard, and so may be in whatever
+-- it writes. It is kept for the statement, whose end clears the setting.
+CREATE OR REPLACE FUNCTION pmesh.handed_out() RETURNS text LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+  RETURN set_config('pmesh.handed', coalesce((
+    SELECT string_agg(DISTINCT part, ',') FROM pmesh.tables, unnest(string_to_array(high_water || ',' || floor, ',')) part
+    WHERE open AND CASE WHEN part <> ALL ('{-,*,EAA}') THEN EXISTS (
+      SELECT FROM (SELECT pmesh.views_on(rel) UNION ALL SELECT unnest(pmesh.parts(rel))) ways (way), pg_roles r
+      WHERE CASE WHEN pg_has_role(session_user, r.oid, 'MEMBER') THEN has_any_column_privilege(r.oid, way, 'SELECT') END) END
+    ), '-'), true);
+END $$;
+
 -- Sees to a row or a statement that no guard labelled. Gives the label for a row that is inserted.
 CREATE OR REPLACE FUNCTION pmesh.bypassed(part regclass, level text, op text, given text, former text, place tid)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -78,9 +92,9 @@ BEGIN
     PERFORM pmesh.raise_floor(own.id, own.high_water);
     RETURN NULL;
   ELSIF own.open AND own.kind IS NULL THEN
-    -- Owners have approved the table's source, which every read carries, for what such clients write.
+    -- Owners have approved the table's source, which every read carries, for such clients' own data.
     own.kind := 'write';
-    own.label := '-';
+    own.label := CASE WHEN level = 'ROW' THEN coalesce(nullif(current_setting('pmesh.handed', true), ''), pmesh.handed_out()) END;
     IF (level, op) = ('ROW', 'INSERT') THEN
       IF (given = moved) IS NOT TRUE AND pmesh.is_shifted(target, given) THEN
         RAISE invalid_parameter_value USING MESSAGE =
@@ -128,7 +142,7 @@ BEGIN
 END $$;
 
 -- Names the present statement's rows in one table. A setting with this value says that those which come
--- with no label need nothing but the empty one.
+-- with no label need nothing but that of pmesh.handed_out.
 CREATE OR REPLACE FUNCTION pmesh.these_rows(part oid) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT concat(part, '/', date_part('epoch', statement_timestamp()), '/',
     current_setting('pmesh.declaration', true), '/', current_setting('pmesh.guard', true)) $$;
@@ -146,6 +160,25 @@ BEGIN
   RETURN CASE WHEN col IS NOT NULL THEN set_config('pmesh.looking', 'on', true) END;
 END $$;
 
+-- For a guard that cannot tell whose rows it writes in some tables. Lists the ids that may be erased
+-- members', and the guard knows who has granted since.
+CREATE OR REPLACE FUNCTION pmesh.note_member(part regclass, was anyelement, now anyelement) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+  col text;
+  id text;
+BEGIN
+  IF pmesh.root(part)::oid = ANY (nullif(current_setting('pmesh.unnamed', true), '')::oid[]) THEN
+    col := pmesh.expect_rows(pmesh.root(part));
+  END IF;
+  IF col IS NOT NULL THEN
+    EXECUTE format('SELECT rtrim(nullif(concat(($2).%1$I), concat(($1).%1$I)))', col) INTO id USING was, now;
+    PERFORM set_config('pmesh.met', (met || id)::text, true) FROM pmesh.erased, CAST(current_setting('pmesh.met') AS text[]) met
+    WHERE member = coalesce(pmesh.exact_member(id), pmesh.member(id)) AND id <> ALL (met);
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- A session compiles this anew for each trigger, and goes through all such plans whenever any table
 -- is analysed or changed. So it has as few as can be. See journal/bugs/loads-of-many-tables.md.
 CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
@@ -155,23 +188,26 @@ DECLARE
 BEGIN
   IF TG_WHEN = 'BEFORE' AND current_setting('pmesh.plain', true) = pmesh.these_rows(TG_RELID)
     AND NEW.pmesh_label = pmesh.unfilled() THEN
-    NEW.pmesh_label := '-';
+    NEW.pmesh_label := coalesce(nullif(current_setting('pmesh.handed', true), ''), pmesh.handed_out());
   ELSIF TG_LEVEL = 'ROW' AND TG_OP = 'DELETE' THEN
     unused := CASE WHEN TG_WHEN = 'BEFORE' THEN set_config(pmesh.moving(TG_RELID), OLD.pmesh_label, true)
       WHEN concat(current_setting('pmesh.guard', true)) NOT IN ('wide', 'untraced') THEN pmesh.keep_label(TG_RELID, OLD, NULL) END;
     RETURN OLD;
   ELSIF TG_LEVEL = 'ROW' AND TG_OP = 'INSERT' AND TG_WHEN = 'AFTER' THEN
     -- Only now does it have its generated columns, and what other triggers gave it.
-    unused := CASE WHEN current_setting('pmesh.looking', true) = 'on'
+    unused := CASE WHEN current_setting('pmesh.unnamed', true) <> '' THEN pmesh.note_member(TG_RELID, NULL, NEW)
+      WHEN current_setting('pmesh.looking', true) = 'on'
       THEN pmesh.look_up(TG_RELID, pmesh.expect_rows(pmesh.root(TG_RELID)), NEW) END;
   ELSIF TG_LEVEL = 'ROW' THEN
     NEW.pmesh_label := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NEW.pmesh_label, OLD.pmesh_label, NEW.ctid);
-    unused := CASE WHEN current_setting('pmesh.guard', true) IN ('wide', 'untraced') THEN NULL
+    unused := CASE WHEN current_setting('pmesh.guard', true) IN ('wide', 'untraced')
+      THEN CASE WHEN TG_OP = 'UPDATE' AND current_setting('pmesh.unnamed', true) <> '' THEN pmesh.note_member(TG_RELID, OLD, NEW) END
       WHEN TG_OP = 'INSERT' THEN pmesh.inserted(TG_RELID)
       ELSE concat(pmesh.keep_label(TG_RELID, OLD, NEW), pmesh.look_up_change(TG_RELID, OLD, NEW)) END;
   ELSE
     unused := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NULL, NULL, NULL) || set_config('pmesh.plain', '', true)
-      || set_config('pmesh.filing', '', true);
+      || CASE WHEN concat(current_setting('pmesh.relabelling', true)) = ''
+        THEN set_config('pmesh.filing', '', true) || set_config('pmesh.handed', '', true) END;
   END IF;
   RETURN NEW;
 END $$;
@@ -225,7 +261,7 @@ BEGIN
       WHEN (pmesh.lacks_guard())
       EXECUTE FUNCTION pmesh.on_bypass()', own.name, own.events, target, own.level));
   END LOOP;
-  PERFORM pmesh.switch_on(target);
+  PERFORM pmesh.switch_on(target), pmesh.note_watcher(target);
 END $$;
 
 -- A dump of all data has this schema's too, and doubles this row before it sets the sequences back.

@@ -7,3 +7,7 @@ WITH moved AS MATERIALIZED (
   WHERE CASE WHEN shape ->> 'fingerprint' IS DISTINCT FROM pmesh.fingerprint(rel)
     THEN NOT pmesh.changed_unseen(rel) END)
 UPDATE pmesh.shapes SET shape = present FROM moved WHERE tbl = id AND shape = past AND present IS NOT NULL;
+
+-- After a dump, and for the tables of an earlier format.
+SELECT count(pmesh.note_watcher(rel)) FROM pmesh.tables
+WHERE CASE WHEN watcher <> pmesh.watcher_of(rel) THEN NOT pmesh.was_unhooked(rel) END;

@@ -4,8 +4,7 @@
 -- Whether the transaction that replaced a row has committed, though the snapshot still shows the row.
 CREATE OR REPLACE FUNCTION pmesh.has_ended(ended xid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  near int8 := pg_snapshot_xmax(pg_current_snapshot())::text;
-  whole int8 := near + ((ended::text::int8 - near) << 32 >> 32);
+  whole int8 := pmesh.whole_xid(ended);
 BEGIN
   RETURN CASE WHEN whole < 0 OR pg_visible_in_snapshot(whole::text::xid8, pg_current_snapshot()) THEN false
     ELSE pg_xact_status(whole::text::xid8) = 'committed' END;

@@ -71,7 +71,27 @@ BEGIN
     AND EXISTS (SELECT FROM pmesh.tables JOIN pg_attribute ON attrelid = rel AND attname = 'pmesh_label' WHERE rel = target);
 END $$;
 
--- Any row of such a table may have been written. Its high-water label has all that was declared for
+-- Names a table as it was made, and then its trigger. A dump keeps neither.
+ALTER TABLE pmesh.tables ADD IF NOT EXISTS watcher text NOT NULL DEFAULT '';
+
+CREATE OR REPLACE FUNCTION pmesh.watcher_of(target regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT concat(attrelid, '/', xmin, ' ', (SELECT oid FROM pg_trigger WHERE tgrelid = target AND tgname = 'pmesh_bypass'))
+    FROM pg_attribute WHERE attrelid = target AND attnum = -1);
+END $$;
+
+-- Whether a table has lost that trigger since. So it does when a restore cannot drop it, and loads it
+-- as it stands. It then counts as dropped, and has to be enrolled like any other that is restored.
+CREATE OR REPLACE FUNCTION pmesh.was_unhooked(target regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pmesh.tables, pmesh.watcher_of(rel) present WHERE rel = target AND watcher <> present
+    AND split_part(watcher, ' ', 1) = split_part(present, ' ', 1) AND split_part(watcher, ' ', 2) <> '');
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.note_watcher(target regclass) RETURNS void LANGUAGE sql AS $$
+  UPDATE pmesh.tables SET watcher = pmesh.watcher_of(rel) WHERE rel = target AND watcher <> pmesh.watcher_of(rel) $$;
+
+-- Any row of a table whose triggers were off may have been written. Its high-water label has all that was declared for
 -- it. With no declaration nothing tells what was read, so its columns wait for a vouch.
 CREATE OR REPLACE FUNCTION pmesh.cover_unwatched(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -6,18 +6,31 @@
 CREATE TABLE IF NOT EXISTS pmesh.retypings (unused boolean);
 ALTER TABLE pmesh.retypings REPLICA IDENTITY FULL;
 
-CREATE OR REPLACE FUNCTION pmesh.on_retyped() RETURNS trigger
+-- Follows this transaction's own migrations, before it commits. If its session has declared a label
+-- for all of a table, that goes for the columns which it has filled there.
+CREATE OR REPLACE FUNCTION pmesh.follow_own() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  target regclass;
+  own record;
+  declared text[];
 BEGIN
-  FOR target IN SELECT rel FROM pmesh.tables JOIN pg_locks ON relation = rel
+  FOR own IN SELECT id, rel, floor, columns FROM pmesh.tables JOIN pg_locks ON relation = rel
     WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock'
   LOOP
-    IF pmesh.changed_unseen(target) THEN
-      PERFORM pmesh.follow(target);
-    END IF;
+    CONTINUE WHEN NOT pmesh.changed_unseen(own.rel);
+    declared := ARRAY(SELECT now ->> 'name' FROM pmesh.declarations d, pmesh.column_pairs(own.rel)
+      WHERE (d.id, tbl, kind) = (current_setting('pmesh.declaration', true), own.id, 'write')
+        AND pmesh.covers(own.floor || ',-,EAA', label) AND pmesh.is_connected(pid)
+        AND pmesh.is_mine((now ->> 'version')::xid) AND (own.columns -> (was ->> 'name') @> 'true') IS NOT TRUE);
+    PERFORM pmesh.follow(own.rel);
+    PERFORM pmesh.unmark_untraced(own.rel, declared) WHERE declared <> '{}';
   END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.on_retyped() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pmesh.follow_own();
   RETURN NULL;
 END $$;
 

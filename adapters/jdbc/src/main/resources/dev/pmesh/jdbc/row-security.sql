@@ -72,7 +72,7 @@ BEGIN
 END $$;
 
 -- Fails if a dump of a table, or of all, would lack rows. It also sees those that are not enrolled.
-CREATE OR REPLACE FUNCTION pmesh.before_dump(target regclass DEFAULT NULL) RETURNS void LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.require_all_rows(target regclass) RETURNS void LANGUAGE plpgsql STABLE AS $$
 DECLARE
   hidden text := (SELECT string_agg(pmesh.name_of(rel), ', ') FROM unnest(CASE WHEN target IS NULL
     THEN ARRAY(SELECT oid FROM pg_class WHERE relrowsecurity) ELSE pmesh.parts(target) END) rel WHERE pmesh.hides_rows(rel));
@@ -84,13 +84,26 @@ BEGIN
   END IF;
 END $$;
 
--- Asks that for a dump which has not. A dump is an operator's transaction that only reads.
+-- A dump renumbers columns, so what a migration did to them must be on record first.
+CREATE OR REPLACE FUNCTION pmesh.before_dump(target regclass DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pmesh.require_all_rows(target);
+  PERFORM pmesh.catch_up(ARRAY[rel]) FROM pmesh.tables WHERE rel = coalesce(pmesh.root(target), rel) AND CASE
+    WHEN current_setting('transaction_read_only') = 'off' THEN pmesh.changed_unseen(rel) END;
+END $$;
+
+-- Asks both of a dump. A dump is an operator's transaction that only reads.
 CREATE OR REPLACE FUNCTION pmesh.dumps_whole(target regclass) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('pmesh.operator', true) = 'on' AND current_setting('transaction_read_only') = 'on'
     AND pmesh.is_owner() THEN
-    PERFORM pmesh.before_dump(target);
+    PERFORM pmesh.require_all_rows(target);
+    IF pmesh.changed_unseen(pmesh.root(target)) THEN
+      RAISE object_not_in_prerequisite_state USING
+        MESSAGE = format('a dump would hide what a migration has done to %s', target),
+        HINT = 'Run SELECT pmesh.before_dump() on the primary first.';
+    END IF;
   END IF;
   RETURN true;
 END $$;

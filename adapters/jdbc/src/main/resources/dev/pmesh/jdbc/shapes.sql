@@ -121,6 +121,14 @@ CREATE OR REPLACE FUNCTION pmesh.mark_untraced(target regclass, cols text[]) RET
     SELECT jsonb_object_agg(name, coalesce(t.columns -> name, '[]') || 'true') FROM unnest(cols) name)
   WHERE rel = target AND CASE WHEN cols <> '{}' THEN pmesh.may_have_rows(target) END $$;
 
+-- The caller sees to the audit.
+CREATE OR REPLACE FUNCTION pmesh.unmark_untraced(target regclass, cols text[]) RETURNS void LANGUAGE sql AS $$
+  UPDATE pmesh.tables SET columns = columns || (
+    SELECT coalesce(jsonb_object_agg(c.key, ARRAY(
+      SELECT entry FROM jsonb_array_elements(c.value) entry WHERE entry <> 'true')), '{}')
+    FROM jsonb_each(columns) c WHERE c.key = ANY (cols))
+  WHERE rel = target $$;
+
 CREATE OR REPLACE FUNCTION pmesh.cover_refilled(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   refilled text[] := pmesh.refilled(target);
@@ -129,16 +137,57 @@ BEGIN
   PERFORM pmesh.unfile(target) WHERE pmesh.last_shape(target) -> 'key' ?| refilled;
 END $$;
 
+CREATE OR REPLACE FUNCTION pmesh.whole_xid(short xid) RETURNS int8 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  near int8 := pg_snapshot_xmax(pg_current_snapshot())::text;
+BEGIN
+  RETURN near + ((short::text::int8 - near) << 32 >> 32);
+END $$;
+
+-- Whether this transaction made a row that it sees.
+CREATE OR REPLACE FUNCTION pmesh.is_mine(made xid) RETURNS boolean LANGUAGE sql AS $$
+  SELECT CASE WHEN whole BETWEEN pg_current_xact_id_if_assigned()::text::int8 AND pg_current_xact_id_if_assigned()::text::int8 + 1e9
+    THEN pg_xact_status(whole::text::xid8) = 'in progress' ELSE false END FROM pmesh.whole_xid(made) whole $$;
+
+-- Whether a new column's present default is sure to account for its values. An earlier one leaves no trace.
+CREATE OR REPLACE FUNCTION pmesh.is_as_by_default(target regclass, col name, rewritten boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  own record;
+  filled text[] := ARRAY(SELECT attmissingval::text FROM pg_attribute
+    WHERE attrelid = ANY (pmesh.parts(target)) AND attname = col AND atthasmissing);
+  given text;
+BEGIN
+  SELECT attgenerated, adbin, format_type(atttypid, atttypmod) AS type,
+    pmesh.is_mine(c.xmin) AND pmesh.is_mine(coalesce(d.xmin, a.xmin)) AS mine INTO own
+  FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (c.oid, attnum)
+  WHERE c.oid = target AND attname = col;
+  -- An event trigger has seen this transaction add it, or the server has counted no default that went.
+  IF own.attgenerated <> '' OR NOT rewritten AND filled = '{}' OR own.mine AND (current_setting('pmesh.was', true) <> ''
+    OR current_setting('track_counts')::boolean AND pg_stat_get_xact_tuples_deleted('pg_attrdef'::regclass) = 0) THEN
+    RETURN true;
+  ELSIF rewritten OR own.adbin IS NULL OR EXISTS (
+    SELECT FROM regexp_matches(own.adbin::text, 'funcid (\d+)', 'g') called JOIN pg_proc f ON f.oid = called[1]::oid
+    WHERE f.oid >= 16384 OR provolatile = 'v') THEN
+    RETURN false;
+  END IF;
+  EXECUTE format('SELECT ARRAY[concat((%s)::%s)]::text', pg_get_expr(own.adbin, target), own.type) INTO given;
+  RETURN given = ALL (filled);
+END $$;
+
 -- The new columns that may have values, and no default that would explain them.
-CREATE OR REPLACE FUNCTION pmesh.filled_unseen(target regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.filled_unseen(target regclass) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
   past jsonb := pmesh.last_shape(target);
   present jsonb := pmesh.shape(target);
 BEGIN
-  RETURN ARRAY(SELECT now ->> 'name' FROM pmesh.column_pairs(target)
-    WHERE was IS NULL AND now ->> 'name' NOT IN (SELECT pmesh.with_defaults(target))
-      AND (now -> 'lazy' = 'true' OR past -> 'file' <> present -> 'file' AND age((now ->> 'version')::xid) > 0
-        AND (past ->> 'toast' = present ->> 'toast') IS NOT TRUE));
+  RETURN ARRAY(SELECT now ->> 'name' FROM pmesh.column_pairs(target) WHERE CASE
+    WHEN was IS NOT NULL THEN false
+    WHEN now ->> 'name' IN (SELECT pmesh.with_defaults(target))
+      THEN NOT pmesh.is_as_by_default(target, now ->> 'name', coalesce(past -> 'file' <> present -> 'file', false))
+    ELSE EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (pmesh.parts(target)) AND attname = now ->> 'name' AND atthasmissing)
+      OR past -> 'file' <> present -> 'file' AND (past ->> 'toast' = present ->> 'toast') IS NOT TRUE
+        AND NOT (pmesh.is_mine((now ->> 'version')::xid) AND concat(current_setting('pmesh.was', true)) <> '') END);
 END $$;
 
 -- The new columns that a default has filled.
@@ -206,7 +255,8 @@ END $$;
 -- Whether it has changed, or came from a dump, so that a later change could not be told.
 CREATE OR REPLACE FUNCTION pmesh.is_behind(target regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN pmesh.changed_unseen(target) OR pmesh.was_switched_off(target) OR pmesh.is_from_dump(target);
+  RETURN pmesh.changed_unseen(target) OR pmesh.was_switched_off(target) OR pmesh.is_from_dump(target)
+    OR pmesh.was_unhooked(target);
 END $$;
 
 -- Follows those of these tables that have changed, and notes new views. A guard calls it when it meets one.
@@ -219,6 +269,7 @@ DECLARE
   name text;
   target regclass;
   unwatched regclass[];
+  hooked regclass[];
   unexplained jsonb := '{}';
 BEGIN
   -- A further migration in the middle of this would be recorded as followed.
@@ -231,6 +282,11 @@ BEGIN
       EXCEPTION WHEN undefined_table THEN
       END;
     END LOOP;
+    IF pmesh.was_unhooked(target) THEN
+      dropped := dropped || (SELECT id FROM pmesh.tables WHERE rel = target);
+      CONTINUE;
+    END IF;
+    hooked := hooked || target;
     unexplained := unexplained || jsonb_strip_nulls(jsonb_build_object(target::oid, pmesh.unexplained(target)));
     PERFORM pmesh.fit(target);
     IF pmesh.was_switched_off(target) THEN
@@ -240,6 +296,7 @@ BEGIN
   END LOOP;
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE dropped <> '{}' OR targets <> '{}';
   PERFORM pmesh.forget(dropped);
+  PERFORM pmesh.note_watcher(rel) FROM unnest(hooked) rel;
   PERFORM pmesh.follow(rel) FROM unnest(targets) rel WHERE pmesh.is_behind(rel);
   PERFORM pmesh.mark_untraced(key::oid, ARRAY(SELECT jsonb_array_elements_text(value))) FROM jsonb_each(unexplained);
   PERFORM pmesh.cover_unwatched(rel) FROM unnest(unwatched) rel;

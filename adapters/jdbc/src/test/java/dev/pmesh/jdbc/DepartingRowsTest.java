@@ -66,10 +66,16 @@ class DepartingRowsTest extends OnOwnDatabase {
     enrol();
     fill("t_posts");
 
+    // What this client could read follows it, as a rise.
+    String first = "SELECT body, split_part(pmesh_label, ',-,', 1) FROM t_posts ORDER BY 1";
+    List<String> before = unguarded(first);
+
     unguarded("UPDATE t_posts SET id = id + 2");
     unguarded("ALTER TABLE t_posts ADD later text; UPDATE t_posts SET id = id - 2");
 
-    assertThat(permittedPosts()).containsExactly("chess");
+    assertThat(unguarded(first))
+        .isEqualTo(before)
+        .anyMatch(row -> row.contains(StoredLabel.text(site.mesh.label("religion"))));
   }
 
   @Test

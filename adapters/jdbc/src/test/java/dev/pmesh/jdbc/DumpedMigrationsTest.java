@@ -2,7 +2,6 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -57,9 +56,17 @@ class DumpedMigrationsTest extends OnOwnDatabase {
 
   @Test
   void norOneThatLeavesAllColumnsInTheirPlaces() throws Exception {
-    migrateAndRestore(false, LATER_COLUMNS_SHIFT);
+    migrate(LATER_COLUMNS_SHIFT);
+    String dump = manual("Dump one table").replace("notes", "t_cards");
+    Ended unprepared = shell(dump.substring(dump.indexOf("&&") + 2));
+    assertThat(unprepared.code()).isNotZero();
+    assertThat(unprepared.output()).contains("before_dump");
 
-    ExpectedFailure.of("table-dump-hides-shift", () -> assertFails("55000", () -> read("town")));
+    succeed(dump);
+    succeed(manual("Restore that").replace("notes", "t_cards"));
+    site.create("SELECT");
+    assertBlocked(() -> read("town"));
+    assertThat(read("city")).containsExactly("Oslo");
   }
 
   @ParameterizedTest
@@ -103,10 +110,16 @@ class DumpedMigrationsTest extends OnOwnDatabase {
     }
   }
 
-  private void migrateAndRestore(boolean whole, String migration) throws Exception {
+  private void migrate(String migration) throws SQLException {
     unguarded("ALTER TABLE t_cards " + migration.replace(";", "; ALTER TABLE t_cards"));
-    succeed(
-        manual(whole ? "Dump the database" : "Dump one table").replace("-t notes", "-t t_cards"));
+  }
+
+  /** The dump meets nothing on its way, as one by a role with BYPASSRLS. */
+  private void migrateAndRestore(boolean whole, String migration) throws Exception {
+    migrate(migration);
+    String dump =
+        manual(whole ? "Dump the database" : "Dump one table").replace("-t notes", "-t t_cards");
+    succeed(dump.substring(dump.indexOf("&&") + 2).replace("pmesh.operator", "pmesh.guard"));
     succeed(manual(whole ? "Restore it" : "Restore that"));
     site.create("SELECT");
   }

@@ -68,7 +68,7 @@ class GradualEnrolmentTest extends OnDatabase {
       site.write("INSERT INTO t_likes (id) VALUES (-1)", "religion");
       assertThat(Site.run(old, "UPDATE t_likes SET faith = '' WHERE id = -1")).containsExactly("1");
       assertThat(Site.run(old, "DELETE FROM t_likes WHERE id = 0")).containsExactly("1");
-      Site.run(old, "UPDATE t_likes SET pmesh_label = '-'");
+      Site.run(old, "UPDATE t_likes SET pmesh_label = '-' WHERE id = -1");
       assertFails("42501", () -> Site.run(old, "TABLE members"));
       assertBlocked(() -> site.ask("ads", "SELECT id FROM t_likes WHERE id = -1"));
       assertThat(site.problems()).isEmpty();
@@ -220,7 +220,7 @@ class GradualEnrolmentTest extends OnDatabase {
 
     assertThat(site.ask("matcher", "SELECT count(*) FROM t_later").rows()).containsExactly("2");
     assertBlocked(() -> site.ask("ads", "SELECT id FROM t_likes WHERE id = 1"));
-    assertThat(site.ask("ads", "SELECT id FROM t_likes WHERE id = 2").rows()).hasSize(1);
+    assertThat(site.ask("matcher", "SELECT id FROM t_likes WHERE id = 2").rows()).hasSize(1);
   }
 
   @Test

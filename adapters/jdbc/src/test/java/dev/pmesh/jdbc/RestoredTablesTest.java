@@ -377,7 +377,7 @@ class RestoredTablesTest extends OnDatabase {
     site.create("CREATE TABLE t_from (id int PRIMARY KEY); CREATE TABLE t_to (id int PRIMARY KEY)");
     site.write("INSERT INTO t_from VALUES (1)", "religion");
     site.write("INSERT INTO t_to VALUES (2)");
-    site.admin("DROP TRIGGER pmesh_bypass ON t_to; DROP TRIGGER pmesh_bypass_new ON t_to");
+    site.admin("DROP TRIGGER pmesh_bypass_new ON t_to");
     site.admin("INSERT INTO t_to TABLE t_from");
     site.create("SELECT");
     assertBlocked(() -> site.ask("ads", "SELECT id FROM t_to"));
