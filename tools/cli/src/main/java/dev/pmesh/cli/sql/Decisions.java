@@ -1,8 +1,8 @@
 package dev.pmesh.cli.sql;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.FlowReport;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
