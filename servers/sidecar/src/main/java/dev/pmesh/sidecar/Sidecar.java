@@ -11,6 +11,7 @@ import dev.pmesh.sidecar.grpc.GrpcProxy;
 import dev.pmesh.sidecar.http.HttpFront;
 import dev.pmesh.sidecar.http.HttpProxy;
 import dev.pmesh.sidecar.kafka.KafkaProxy;
+import dev.pmesh.sidecar.program.Birthmark;
 import dev.pmesh.sidecar.program.Door;
 import dev.pmesh.sidecar.program.Owner;
 import dev.pmesh.sidecar.program.Program;
@@ -38,6 +39,7 @@ public final class Sidecar implements Closeable {
   public Sidecar(Enforcer enforcer, Owner owner) {
     this.enforcer = enforcer;
     this.owner = owner;
+    environment.putAll(Birthmark.of(enforcer, owner));
     this.program = parts.register(new Program(enforcer.gate(), owner));
   }
 

@@ -108,8 +108,52 @@ class LastingLabelsTest extends Scenario {
 
     assertThat(tellAdsUnderANewSidecar()).isEqualTo("PERMISSION_DENIED []");
 
+    // A user's run is not over while that user has processes.
     startProgram();
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo(byUser ? "PERMISSION_DENIED []" : "told []");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pid, uid", "uid, pid", "pid, parent", "parent, pid"})
+  void aProgramKeepsItsLabelUnderASidecarThatNamesItOtherwise(String first, String second)
+      throws Exception {
+    String script = "if os.fork(): sys.exit(os.wait()[1])\nprint(os.getpid())\n" + SERVER;
+    Rig.Running parent = rig.python(Map.of(), "grpc, http.server, socket", script, "0");
+    ProcessHandle child = ProcessHandle.of(parent.port()).orElseThrow();
+    rig.<AutoCloseable>keep(child::destroyForcibly);
+    port = parent.port();
+    Map<String, Owner> owners =
+        Map.of(
+            "pid", Owner.process(child),
+            "parent", Owner.process(parent.process().toHandle()),
+            "uid", Owner.user((Integer) Files.getAttribute(Path.of("/proc/self"), "unix:uid")));
+
+    owner = owners.get(first);
     assertThat(tellAdsUnderANewSidecar()).isEqualTo("told []");
+    assertThat(post("faith", "/", "quaker")).isEqualTo("quaker [religion]");
+    owner = owners.get(second);
+    assertThat(tellAdsUnderANewSidecar()).isEqualTo("PERMISSION_DENIED []");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"scorer, scorer, false", "model, ads, false", "model, model, true"})
+  void aProgramThatBeganWithItsSidecarGetsAnotherOnlyIfTheRootsHaveItsLabel(
+      String first, String second, boolean served) throws Exception {
+    Rig.Running orphan;
+    try (Sidecar own = rig.sidecar(mesh, first)) {
+      orphan = rig.python(own.environment(), "grpc, http.server, socket", SERVER, "0");
+    }
+    port = orphan.port();
+    owner = Owner.process(orphan.process().toHandle());
+
+    if (served) {
+      startSidecar(second);
+      assertThat(post("open", "/", "rain")).isEqualTo("rain []");
+    } else {
+      assertThatThrownBy(() -> startSidecar(second))
+          .hasMessageContaining("process " + orphan.process().pid())
+          .hasMessageContaining("restart");
+    }
   }
 
   /** Has the program call ads with a token that this sidecar has not made. */

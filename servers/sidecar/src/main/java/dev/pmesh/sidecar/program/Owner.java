@@ -10,8 +10,10 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -29,8 +31,14 @@ public final class Owner {
   private final Supplier<@Nullable String> run;
   private final BooleanSupplier absent;
 
+  private final Supplier<Stream<ProcessHandle>> processes;
+
   private Owner(
-      Supplier<@Nullable String> run, BooleanSupplier absent, Predicate<SocketFacts> owns) {
+      Supplier<@Nullable String> run,
+      BooleanSupplier absent,
+      Supplier<Stream<ProcessHandle>> processes,
+      Predicate<SocketFacts> owns) {
+    this.processes = processes;
     Preconditions.checkState(
         Platform.isLinux() && Platform.is64Bit(), "a sidecar needs 64-bit Linux");
     this.owns = owns;
@@ -44,6 +52,7 @@ public final class Owner {
     return new Owner(
         () -> root.equals(ProcessHandle.current()) ? null : Proc.nameOf(root),
         () -> false,
+        () -> Stream.concat(Stream.of(root), root.descendants()),
         socket -> {
           // Listing the descendants reads all of /proc.
           if (holds(requireNonNull(last.get()), socket)) {
@@ -61,12 +70,37 @@ public final class Owner {
   /** All processes of a user, for a container that cannot see those of its neighbour. */
   public static Owner user(int uid) {
     return new Owner(
-        () -> Proc.nameOf(uid), () -> Proc.runsNothing(uid), socket -> socket.uid() == uid);
+        () -> Proc.nameOf(uid),
+        () -> Proc.runsNothing(uid),
+        () -> ProcessHandle.allProcesses().filter(each -> Proc.mayRunAs(each, uid)),
+        socket -> socket.uid() == uid);
   }
 
   /** The name by which a later sidecar knows the same program. Null if none can follow. */
   @Nullable String run() {
     return run.get();
+  }
+
+  /** Those of the program's processes that can be seen from here. */
+  List<ProcessHandle> processes() {
+    return processes.get().toList();
+  }
+
+  /** Each name that an earlier sidecar may have had for any of them, by its own option. */
+  Set<String> formerRuns() {
+    Set<String> names = new HashSet<>();
+    Set<ProcessHandle> seen = new HashSet<>();
+    for (ProcessHandle process : processes()) {
+      try {
+        names.add(Proc.nameOf(Proc.userOf(process)));
+      } catch (UncheckedIOException gone) {
+        continue;
+      }
+      for (ProcessHandle at = process; at != null && seen.add(at); at = at.parent().orElse(null)) {
+        Optional.ofNullable(Proc.nameIfAlive(at)).ifPresent(names::add);
+      }
+    }
+    return names;
   }
 
   /** Whether it is certain that no process of the program's is alive. */

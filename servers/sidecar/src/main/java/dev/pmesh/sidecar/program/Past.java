@@ -1,6 +1,7 @@
 package dev.pmesh.sidecar.program;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Preconditions;
 import com.google.common.hash.Hashing;
@@ -12,7 +13,9 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,16 @@ final class Past {
    * @param emptied the policy's count when it was written; a higher one has ended the run
    * @param firstVersion the policy's, under the run's first sidecar
    */
-  record Entry(long program, int emptied, long firstVersion, Label all, Label withNoToken) {}
+  record Entry(long program, int emptied, long firstVersion, Label all, Label withNoToken) {
+    Entry with(long version, Label more, Label moreWithNoToken) {
+      return new Entry(
+          program,
+          emptied,
+          Math.min(firstVersion, version),
+          all.join(more),
+          withNoToken.join(moreWithNoToken));
+    }
+  }
 
   private final Gate gate;
   private final Registry registry;
@@ -45,8 +57,29 @@ final class Past {
   Past(Gate gate, String run) {
     this.gate = gate;
     this.registry = gate.registry();
-    this.program = Hashing.sha256().hashString(run, UTF_8).asLong();
-    this.key = "sidecars/runs/" + Math.floorMod(program, LISTS) + "/" + gate.self().name();
+    this.program = idOf(run);
+    this.key = keyOf(program);
+  }
+
+  private static long idOf(String run) {
+    return Hashing.sha256().hashString(run, UTF_8).asLong();
+  }
+
+  private String keyOf(long id) {
+    return "sidecars/runs/" + Math.floorMod(id, LISTS) + "/" + gate.self().name();
+  }
+
+  /** Takes over what was noted under other names that the same processes may have had. */
+  void inherit(Collection<String> runs) {
+    Set<Long> ids = runs.stream().map(Past::idOf).filter(id -> id != program).collect(toSet());
+    int emptied = emptied();
+    ids.stream()
+        .map(this::keyOf)
+        .distinct()
+        .flatMap(list -> decode(registry.get(list).orElse(null)).stream())
+        .filter(each -> ids.contains(each.program) && each.emptied >= emptied)
+        .forEach(
+            former -> change(own -> own.with(former.firstVersion, former.all, former.withNoToken)));
   }
 
   Entry read() {
@@ -81,14 +114,7 @@ final class Past {
 
   /** Returns once the roots have at least these labels. */
   void raise(Label all, Label withNoToken) {
-    change(
-        old ->
-            new Entry(
-                program,
-                old.emptied,
-                old.firstVersion,
-                old.all.join(all.withoutSubjects()),
-                old.withNoToken.join(withNoToken.withoutSubjects())));
+    change(old -> old.with(old.firstVersion, all.withoutSubjects(), withNoToken.withoutSubjects()));
   }
 
   /** For a name that has passed to a new program. */

@@ -3,10 +3,13 @@ package dev.pmesh.sidecar.program;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What /proc says of the program's life. None of it goes by the wall clock. */
 final class Proc {
@@ -36,6 +39,39 @@ final class Proc {
         Integer.toString(uid));
   }
 
+  /** Null for one that has ended. */
+  static @Nullable String nameIfAlive(ProcessHandle process) {
+    try {
+      return nameOf(process);
+    } catch (UncheckedIOException gone) {
+      return null;
+    }
+  }
+
+  /** The user who owns the sockets that a process makes. */
+  static int userOf(ProcessHandle process) {
+    String ids =
+        read(process.pid() + "/status")
+            .lines()
+            .filter(line -> line.startsWith("Uid:"))
+            .findFirst()
+            .orElseThrow();
+    return Integer.parseUnsignedInt(Iterables.getLast(Splitter.on('\t').split(ids)));
+  }
+
+  /** A variable as the process was started with it, if that can be read. */
+  static Optional<String> variable(ProcessHandle process, String name) {
+    try {
+      return Splitter.on('\0')
+          .splitToStream(read(process.pid() + "/environ"))
+          .filter(entry -> entry.startsWith(name + "="))
+          .map(entry -> entry.substring(name.length() + 1))
+          .findFirst();
+    } catch (UncheckedIOException hidden) {
+      return Optional.empty();
+    }
+  }
+
   /** False unless all of the machine's processes can be seen from here. */
   static boolean runsNothing(int uid) {
     return namespace("pid").equals(ALL_PROCESSES)
@@ -43,7 +79,7 @@ final class Proc {
         && ProcessHandle.allProcesses().noneMatch(each -> mayRunAs(each, uid));
   }
 
-  private static boolean mayRunAs(ProcessHandle process, int uid) {
+  static boolean mayRunAs(ProcessHandle process, int uid) {
     try {
       return read(process.pid() + "/status")
           .lines()

@@ -107,6 +107,7 @@ public final class Program implements Closeable {
     if (owner.hasYetToStart()) {
       past.clear();
     } else {
+      past.inherit(owner.formerRuns());
       past.assumeLost();
     }
     gate.raiseFloor(policy.lackedBy(gate.self().name(), past.read().firstVersion()));
