@@ -8,6 +8,6 @@
 
 **Fix.** Every hand-over to a program first asks `Intake`, which checks a new category together with those that the program or the request holds. Kafka skips such a record like any forbidden one.
 
-**Cost.** The part that comes first decides which other part a program never gets. Two instances that each get one part at the same moment both have it, and their service can then send nothing. Other peers with no enforcer are still checked a delivery at a time.
+**Cost.** The part that comes first decides which other part a program never gets. [Other peers](combination-across-peers.md) came later.
 
 **Test.** `LastingLabelsTest.aForbiddenCombinationDoesNotArriveInParts`. `StockKafkaClientsTest` had held the bug as intended, and now holds the opposite.

@@ -5,10 +5,14 @@ import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.link.Combinations;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import java.time.Duration;
@@ -33,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class PeerMemory {
   private static final int RENEWALS_A_NOTICE = 5;
   private static final int IDLE_RENEWALS = 750;
+
+  /** Before the key of a peer's mark: all that senders have been cleared to send it. */
+  private static final String CLEARED = "cleared/";
 
   private final ControlLink link;
   private final Lease lease;
@@ -149,12 +156,61 @@ final class PeerMemory {
     Policy policy = lease.held().policy();
     try {
       if (!isEntrusted(policy, label, peer) && lease.allows(policy, label, peer)) {
+        Label whole = completed(policy, label, peer);
+        if (whole != null) {
+          return block(policy, whole, peer);
+        }
         entrust(policy, label.anonymous(), peer);
       }
       return null;
     } catch (RefusedException e) {
       return denials.refuse(e.reason());
     }
+  }
+
+  /**
+   * The forbidden combination that a label would complete at a peer, if any. Otherwise the label is
+   * noted in one step, so that of two senders with one part each, only the first goes on.
+   */
+  private @Nullable Label completed(Policy policy, Label label, Target peer) {
+    if (policy.rules().combinations().names().isEmpty()) {
+      return null;
+    }
+    Destination place = peer.under(policy);
+    Label whole = Combinations.completed(place, holdings(policy, peer).givesBack, label);
+    if (whole != null) {
+      return whole;
+    }
+    load();
+    String sent = PeerMarks.SENT.key(policy, peer.name());
+    String key = CLEARED + policy.idsSetAside() + "/" + sent;
+    while (true) {
+      byte[] stored = registry().get(key).orElse(null);
+      Label cleared = stored == null ? Label.PUBLIC : Label.decode(stored);
+      if (!policy.knows(cleared)) {
+        throw new RefusedException(RefusedException.Reason.STALE_POLICY);
+      }
+      whole = Combinations.completed(place, cleared.join(holdings(policy, peer).givesBack), label);
+      if (whole != null) {
+        // Its sender may have died since. With the mark, the next block needs no roots.
+        registry().raise(sent, cleared.anonymous());
+        load();
+        return whole;
+      }
+      Label more = cleared.join(label).withoutSubjects();
+      if (more.equals(cleared) || registry().compareAndSet(key, stored, more.encode())) {
+        return null;
+      }
+    }
+  }
+
+  private Denial block(Policy policy, Label whole, Target peer) {
+    denials.tallies().flows().count(peer.service, peer, whole, Outcome.BLOCKED);
+    var earlier =
+        new AuditEvent.Entry(peer.name(), holdings(policy, peer).givesBack.withoutSubjects());
+    String rule = peer.under(policy).rule(whole);
+    return denials.block(
+        whole, peer.service, peer.name(), rule, policy.version(), "", List.of(earlier));
   }
 
   /** Returns once all that comes from the peer has the label, in every process and for good. */

@@ -23,7 +23,7 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
 
   private static final int MOST_ADDRESSES = 1024;
 
-  private final String service;
+  final String service;
   private final String name;
   final int nameHash;
   final Role role;
