@@ -27,6 +27,7 @@ import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.env.Environment;
 import org.springframework.kafka.annotation.RetryableTopic;
 import org.springframework.kafka.config.AbstractKafkaListenerEndpoint;
+import org.springframework.kafka.config.ContainerCustomizer;
 import org.springframework.kafka.config.KafkaListenerContainerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpoint;
 import org.springframework.kafka.config.MethodKafkaListenerEndpoint;
@@ -34,16 +35,20 @@ import org.springframework.kafka.config.MultiMethodKafkaListenerEndpoint;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
+import org.springframework.kafka.listener.AfterRollbackProcessor;
 import org.springframework.kafka.listener.BatchInterceptor;
 import org.springframework.kafka.listener.CommonErrorHandler;
+import org.springframework.kafka.listener.ConsumerAwareRebalanceListener;
 import org.springframework.kafka.listener.ConsumerSeekAware;
 import org.springframework.kafka.listener.RecordInterceptor;
 import org.springframework.kafka.listener.adapter.RecordFilterStrategy;
 import org.springframework.kafka.retrytopic.RetryTopicConfiguration;
 import org.springframework.kafka.support.Acknowledgment;
 import org.springframework.kafka.support.TopicPartitionOffset;
+import org.springframework.kafka.support.converter.BatchMessageConverter;
 import org.springframework.kafka.support.converter.BatchMessagingMessageConverter;
 import org.springframework.kafka.support.converter.RecordMessageConverter;
+import org.springframework.kafka.transaction.KafkaAwareTransactionManager;
 import org.springframework.util.ReflectionUtils.MethodFilter;
 
 /** Makes a guarded consumer for each {@code @KafkaListener}, and refuses what that cannot do. */
@@ -53,7 +58,11 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
           CommonErrorHandler.class,
           RecordInterceptor.class,
           BatchInterceptor.class,
-          RecordFilterStrategy.class);
+          RecordFilterStrategy.class,
+          ConsumerAwareRebalanceListener.class,
+          AfterRollbackProcessor.class,
+          KafkaAwareTransactionManager.class,
+          ContainerCustomizer.class);
 
   private final ApplicationContext beans;
 
@@ -95,8 +104,11 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
                     .orElseGet(() -> true)));
     RecordMessageConverter records =
         beans.getBeanProvider(RecordMessageConverter.class).getIfUnique();
-    endpoint.setupListenerContainer(
-        container, batch ? new BatchMessagingMessageConverter(records) : records);
+    BatchMessageConverter batches =
+        beans
+            .getBeanProvider(BatchMessageConverter.class)
+            .getIfUnique(() -> new BatchMessagingMessageConverter(records));
+    endpoint.setupListenerContainer(container, batch ? batches : records);
     return container;
   }
 
@@ -196,6 +208,10 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
     if (requireNonNull(endpoint.getTopics()).isEmpty()) {
       throw unsupported("a pattern or fixed partitions", "list its topics");
     }
+    if (beans.getEnvironment().containsProperty("spring.kafka.producer.transaction-id-prefix")) {
+      throw unsupported(
+          "Spring's Kafka transactions", "use GuardedKafka's consumer with its transactions");
+    }
     for (Class<?> type : UNUSED_BEANS) {
       if (beans.getBeanNamesForType(type).length > 0) {
         throw unsupported(
@@ -214,10 +230,6 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
       throw unsupported(
           "a ConsumerPostProcessor, which would see unchecked records",
           "do its work in the listener");
-    }
-    if (beans.getEnvironment().containsProperty("spring.kafka.producer.transaction-id-prefix")) {
-      throw unsupported(
-          "Spring's Kafka transactions", "use GuardedKafka's consumer with its transactions");
     }
     if (endpoint instanceof MethodKafkaListenerEndpoint<?, ?> listener) {
       if (listener.getBean() instanceof ConsumerSeekAware) {

@@ -18,8 +18,11 @@ import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.RetryableTopic;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
+import org.springframework.kafka.listener.ConsumerAwareRebalanceListener;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.support.Acknowledgment;
+import org.springframework.kafka.support.converter.BatchMessageConverter;
+import org.springframework.kafka.support.converter.BatchMessagingMessageConverter;
 import org.springframework.mock.env.MockEnvironment;
 
 /** What the starter cannot guard stops the start, and the error says what to do. */
@@ -91,6 +94,29 @@ class RefusalsTest {
                 assertThat(app.getBean(KafkaListenerEndpointRegistry.class).getListenerContainers())
                     .singleElement()
                     .isInstanceOf(GuardedContainer.class));
+  }
+
+  @Test
+  void aRebalanceListenerBeanIsRefusedAndABatchConverterIsUsed() {
+    assertRefused(
+        application
+            .withBean(Plain.class)
+            .withBean(
+                ConsumerAwareRebalanceListener.class,
+                () -> new ConsumerAwareRebalanceListener() {}),
+        "ConsumerAwareRebalanceListener");
+    var converter = new BatchMessagingMessageConverter();
+    application
+        .withConfiguration(AutoConfigurations.of(KafkaAutoConfiguration.class))
+        .withPropertyValues("spring.kafka.listener.type=batch")
+        .withBean(Plain.class)
+        .withBean(BatchMessageConverter.class, () -> converter)
+        .run(
+            app ->
+                assertThat(app.getBean(KafkaListenerEndpointRegistry.class).getListenerContainers())
+                    .singleElement()
+                    .extracting("containerProperties.messageListener.batchMessageConverter")
+                    .isSameAs(converter));
   }
 
   @Test
