@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -479,5 +480,21 @@ class TruthfulBrokerTest extends BrokerScenario {
 
     assertThat(told).hasSize(3).startsWith("sent").endsWith("POLICY_VIOLATION");
     ExpectedFailure.of("one-block-fails-batch", () -> assertThat(told.get(1)).isEqualTo("sent"));
+  }
+
+  @Test
+  void aFullBatchPassesInPiecesWhereItsTopicHasKafkasOwnLimit() throws Exception {
+    String topic = broker.topic("out") + "-small";
+    var limit = Map.of("max.message.bytes", "1048588");
+    broker.brokers.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(limit)));
+    String script =
+        """
+        values = [os.urandom(90) for _ in range(10000)]
+        producer = Producer({**brokers, 'enable.idempotence': True, 'linger.ms': 60000})
+        send(producer, sys.argv[1], b'first')
+        send(producer, sys.argv[1], *values)
+        print([each.value() for each in read(sys.argv[1], 1 + len(values))][1:] == values)
+        """;
+    assertThat(python("model", script, topic).lines()).containsExactly("sent", "sent", "True");
   }
 }

@@ -55,6 +55,9 @@ final class Produce {
   /** What the brokers that pmesh starts take, less some room. */
   private static final int LABELLED_BYTES = 2_000_000;
 
+  /** How many batches brokers know as repeats. One that needs more is its client's to split. */
+  private static final int REMEMBERED = 5;
+
   /** A guess that is the same for a batch's retry, which brokers must get in the same pieces. */
   private static final long LABEL_BYTES = 64;
 
@@ -81,7 +84,9 @@ final class Produce {
 
     void answered(PartitionProduceResponse piece) {
       MemoryRecords sent = pieces.remove();
-      if (piece.errorCode() == Errors.MESSAGE_TOO_LARGE.code() && parts > 1) {
+      if (piece.errorCode() == Errors.MESSAGE_TOO_LARGE.code()
+          && parts > 1
+          && parts <= REMEMBERED) {
         pieces.addAll(Batches.split(sent.firstBatch(), parts, BATCH_BYTES));
         parts = 1;
         return;
