@@ -1,6 +1,4 @@
 package dev.pmesh.audit;
-import dev.pmesh.audit.store.DamageException;
-import dev.pmesh.audit.store.Disk;
 
 import static dev.pmesh.audit.Samples.batch;
 import static dev.pmesh.audit.Samples.contents;
@@ -10,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.CheckedBatch;
+import dev.pmesh.audit.store.DamageException;
+import dev.pmesh.audit.store.Disk;
 import dev.pmesh.audit.store.IdSet;
 import dev.pmesh.protocol.audit.wire.Batch;
 import java.io.IOException;
