@@ -11,15 +11,18 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   command text := overlay(pg_get_triggerdef(trigger) PLACING ' OR REPLACE ' FROM 7 FOR 1);
   own pg_trigger := t FROM pg_trigger t WHERE oid = trigger;
+  -- Replacing it enables it, and so each partition's clone.
+  states text[] := ARRAY(SELECT format('ALTER TABLE ONLY %s %s TRIGGER %I', tgrelid::regclass,
+      CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname)
+    FROM pg_trigger WHERE tgenabled <> 'O' AND (oid = trigger
+      OR tgparentid <> 0 AND tgname = own.tgname AND tgrelid IN (SELECT relid FROM pg_partition_tree(own.tgrelid))));
 BEGIN
   PERFORM pmesh.quietly(CASE
     WHEN NOT wanted THEN replace(replace(command, pmesh.muting() || ' AND ', ''), ' WHEN (' || pmesh.muting() || ')', '')
     WHEN own.tgqual IS NULL THEN regexp_replace(command, ' FOR EACH \w+ ', '\&WHEN ' || pmesh.muting())
     ELSE regexp_replace(regexp_replace(command, ' FOR EACH \w+ WHEN \(', '\&' || pmesh.muting() || ' AND ('),
       '\) EXECUTE FUNCTION ', ')\&') END);
-  PERFORM pmesh.quietly(format('ALTER TABLE %s %s TRIGGER %I', own.tgrelid::regclass,
-    CASE own.tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, own.tgname))
-  WHERE own.tgenabled <> 'O';
+  PERFORM pmesh.quietly(state) FROM unnest(states) state;
 END $$;
 
 -- Lists the rows that a cascade deleted, by table and label. The guard then leaves their tombstones.

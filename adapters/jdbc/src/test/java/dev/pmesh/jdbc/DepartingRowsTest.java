@@ -42,6 +42,23 @@ class DepartingRowsTest extends OnOwnDatabase {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"DISABLE", "ENABLE ALWAYS"})
+  void eachPartitionKeepsItsOwnStateOfATriggerThroughEnrolment(String state) throws SQLException {
+    site.create(
+        POSTS.formatted("")
+            + "; CREATE TRIGGER own BEFORE UPDATE ON t_posts FOR EACH ROW"
+            + " EXECUTE FUNCTION suppress_redundant_updates_trigger();"
+            + " ALTER TABLE t_first %s TRIGGER own".formatted(state));
+
+    assertThat(
+            site.admin(
+                "SELECT concat(tgrelid::regclass, tgenabled) FROM pg_trigger"
+                    + " WHERE tgname = 'own' AND tgqual IS NOT NULL"))
+        .containsExactlyInAnyOrder(
+            "t_postsO", "t_restO", state.equals("DISABLE") ? "t_firstD" : "t_firstA");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "DELETE FROM t_groups WHERE id IN (1, 2)",
