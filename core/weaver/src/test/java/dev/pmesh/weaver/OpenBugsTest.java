@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.AttributeKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -127,7 +128,7 @@ class OpenBugsTest extends MeshFixture {
     assertDoesNotRaise(() -> assertThat(open.size()).isOne());
   }
 
-  /** A buffer stands for the library's own state, which has no barriers. */
+  /** A buffer stands for the library's own state. */
   @Test
   void aFutureThatALibraryCompletesInNoZone() throws Exception {
     CompletableFuture<String> reply = new CompletableFuture<>();
@@ -155,5 +156,12 @@ class OpenBugsTest extends MeshFixture {
     request(() -> cache.put("ann", readReligion()));
     assertRaises(() -> assertThat(cache.getIfPresent("ann")).isEqualTo(FAITH));
     assertDoesNotRaise(() -> assertThat(cache.getIfPresent("bob")).isEqualTo("weather"));
+  }
+
+  @Test
+  void aFrameworksStateBehindAQuestion() throws Exception {
+    request(() -> AttributeKey.valueOf(readReligion()));
+    boolean raised = raises(() -> assertThat(AttributeKey.exists(FAITH)).isTrue());
+    ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
   }
 }

@@ -73,7 +73,11 @@ public final class Futures implements Weaving {
             "AdaptedRunnableAction",
             "InterruptibleTask")) {
       weaver.adviseIfPresent(FORK_JOIN + "$" + wrapper, named("toString"), ShowWrapped.class);
+      weaver.adviseIfPresent(
+          FORK_JOIN + "$" + wrapper, named("getRawResult"), TakeIfFutureDone.class);
     }
+    weaver.advise(
+        "java.util.concurrent.RecursiveTask", named("getRawResult"), TakeIfFutureDone.class);
 
     String guava = GUAVA + "AbstractFuture";
     for (String task : List.of(FUTURE_TASK, guava)) {

@@ -36,8 +36,12 @@ final class Arguments {
       return 1;
     }
 
+    if (name.equals("merge")
+        && types.length > 1
+        && types[types.length - 1].getInternalName().endsWith("$Builder")) {
+      return types.length - 1;
+    }
     for (int i = 0; i < types.length; i++) {
-
       if (OUTPUT.matcher(types[i].getInternalName()).matches()
           && !READS_AN_OUTPUT.matcher(name).matches()) {
         return i;

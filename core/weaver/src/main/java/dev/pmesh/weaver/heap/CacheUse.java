@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.weaver.caches.CacheAccess;
 import dev.pmesh.weaver.caches.CacheLibrary;
 import dev.pmesh.weaver.runtime.Members;
+import dev.pmesh.weaver.runtime.Reflected;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ record CacheUse(
     Call call, boolean stores, boolean shows, Optional<CacheLibrary> library, long viewed)
     implements Effect {
   private static final Pattern EDITS = Pattern.compile("(invoke|mutate|peekAnd).*");
+  private static final Pattern MAY_LOAD = Pattern.compile("get(All|Entry)?|(re)?loadAll");
   private static final Pattern SHOWS_NO_ENTRY =
       Pattern.compile(
           "get(?!$|All|And|OrDefault|Attribute|Keys|Value|Entry|Quiet|Async|Nullable|Optional).*|is[A-Z].*|close|log");
@@ -84,8 +87,17 @@ record CacheUse(
     } else if (stores) {
       stamp(cache, key);
     }
+    if (library.isPresent() && call.isNamed(MAY_LOAD) && hasALoader(cache)) {
+      Stamps.writeKeys(cache, call);
+    }
     load.begin();
     return load;
+  }
+
+  /** Then to ask for a key stores it. These are cache2k's and Ehcache's names. */
+  private static boolean hasALoader(Object cache) {
+    return Stream.of("loader", "asyncLoader", "cacheLoaderWriter")
+        .anyMatch(name -> Reflected.field(cache, name) != null);
   }
 
   private void stamp(Object cache, @Nullable Object key) {

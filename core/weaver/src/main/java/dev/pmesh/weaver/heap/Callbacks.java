@@ -91,6 +91,14 @@ final class Callbacks {
     return () -> {
       Object container = supplier.get();
       Backing.writeThrough(container, site);
+      // To group into a map adds to the groups that it has already.
+      if (container instanceof Map<?, ?> groups) {
+        for (Object group : groups.values()) {
+          if (group != null && Backing.of(group.getClass()).isContainer()) {
+            Backing.writeThrough(group, site);
+          }
+        }
+      }
       return container;
     };
   }

@@ -57,6 +57,9 @@ public final class Stores implements Weaving {
     weaver.advise("sun.nio.ch.SinkChannelImpl", named("write"), Write.class);
     weaver.advise("sun.nio.ch.SourceChannelImpl", named("read"), Read.class);
 
+    for (String number : List.of("Int", "Long", "Double")) {
+      weaver.advise("java.util." + number + "SummaryStatistics", named("accept"), Write.class);
+    }
     String channels = "java.nio.channels.Channels$";
     weaver.advise(channels + "WritableByteChannelImpl", named("write"), WriteBelow.class);
     weaver.advise(channels + "ReadableByteChannelImpl", named("read"), ReadBelow.class);

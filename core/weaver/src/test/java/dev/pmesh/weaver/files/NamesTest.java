@@ -148,7 +148,8 @@ class NamesTest {
         } else {
           app.inPublic(() -> Files.createFile(name));
         }
-        app.labelAfter(() -> List.of(Files.writeString(other, ""), replace.of(name)).size());
+        app.inPublic(() -> Files.writeString(other, ""));
+        app.inPublic(() -> replace.of(name));
         assertThat(raises(same -> same.toFile().list(), folder)).isEqualTo(labelled);
       }
     }

@@ -55,7 +55,7 @@ class StampsTest {
       Path copy = dir.resolve("copy" + round);
       Future<?> copying = other.submit(() -> app.labelAfter(() -> Files.copy(original, copy)));
       while (copy.toFile().length() == 0 && !copying.isDone()) {
-        Thread.yield();
+        Thread.onSpinWait();
       }
       // All that another process has to go by.
       Label stored = StoredLabel.of(copy.toString()).find();
