@@ -6,8 +6,8 @@
 
 **Cause.** Boot's loader registers a cleaning action for each class that it inflates. The advice on that, from cd138197, asks `Author` whose action it is, and so loads `Author`.
 
-**Fix.** The advice passes over the actions of Boot's loader by their name, which needs no class. Another loader that does the same would still fail. Loading all that the advice needs beforehand would cover it, and was not tried.
+**Fix.** The advice is run once before it is installed, so it has its classes. A first fix passed over Boot's loader by its name, and left any other to fail. A guard against re-entry would not do: the inner call would define a class that the outer one is loading.
 
 **Cost.** None.
 
-**Test.** `AgentStartTest.alsoIfThatRegistersACleanerForEachClassAsSpringBootsDoes` hung without the fix, until Maven gave up. The finder's real Boot jar starts on JDK 17 and 25.
+**Test.** `AgentStartTest.alsoIfThatRegistersACleanerForEachClassAsSpringBootsDoes` hung without the fix, until Maven gave up. Its loader is now in no package of Boot's.

@@ -6,6 +6,6 @@
 
 **Cause.** Only a child's own output, status and files asked what its command remembers. A pipe to the next child did not.
 
-**Fix.** The thread that starts a pipeline first gains what each command but the last remembers. What such a command is first sent while the pipeline runs is still unseen.
+**Fix.** The thread that starts a pipeline first gains what each command but the last remembers.  For what it is sent later, see [pipeline-lags](pipeline-lags.md).
 
 **Test.** `RepliesTest.andALaterRunOfACommand`. The leak was seen on a cluster; that test was not run without the fix.

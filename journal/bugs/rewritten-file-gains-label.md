@@ -8,6 +8,6 @@
 
 **Fix.** An empty file holds nobody's bytes. A writer does not raise it, and nor does a read that gave nothing. A read that gave bytes still counts the broken seal, as the file may have been emptied since.
 
-**Left.** A reader asks after its read. If a service empties the file and writes to it between the two, bytes of a program with no enforcer pass under the file's own label.
+**Mended later,** as [read-races-rewrite](read-races-rewrite.md). A reader asks after its read. If a service empties the file and writes to it between the two, bytes of a program with no enforcer pass under the file's own label.
 
 **Test.** `ForeignFilesTest.aPublicFileThatAServiceWritesAnewStaysPublic`.

@@ -22,6 +22,12 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | Any serialisable method reference | It is made twice. One has a bridge and runs, and the other is serialised. The earlier guess, that it can have no bridge, took the two for one object |
 | A method that is too large | Each run raises the process's floor to all that it has held (`OversizedTest`). That blocks a mixed service's public work, until the method is split or exempt |
 | Kafka's caches, Netty's maps, and Vert.x's JSON and shared data | They are listed as a framework's objects (`HoldersTest`) |
+| Netty's buffers, settings, semaphores, and the names of threads and loggers | See [plumbing-holds-data](plumbing-holds-data.md) |
+| A DOM's nodes | Each leads to its document, as a view does |
+| An interned object | Whoever brings it first stamps its key, and whoever is given it reads that |
+| A comparator's failure | A sorted container whose store throws is read. To read at every store would have raised all who only add |
+| A suppressed exception, or a value in the MDC, where exits are not guarded | They are labelled there too |
+| A meter's tag that data chose among literals | Code that lists the meters itself gains its maker's label |
 
 ## Left, and why
 
@@ -30,8 +36,8 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | A framework's own state behind a question or a second view; a tag that it computes; meters through JMX | It takes barriers inside frameworks. Those cost 1.9 times the CPU, and raised 400 of 400 public requests, since frameworks fill their caches in whichever request comes first |
 | A framework's write to an array or collection that it got by iterating or a plain call | To mark every one that woven code returns would give each a weak reference |
 | Its write to a passed array on its own thread, or in a `super()` that throws. A read that races with the call | The comparison comes when the call ends, and the JVM allows no handler around `super()`. To stamp before the call would label every shared array that a framework only reads |
-| A client's pooled objects, such as Netty's buffers | A stamp would pass to the object's next user |
-| Native code and memory | No bytecode touches them |
+| A server's pooled objects, such as its responses | A stamp would pass to the object's next user |
+| Native memory | No bytecode touches it |
 | A variable whose scope is opened and closed behind an interface | A method is woven before its callees are known. To track all variables of all methods would put a call at each load and store |
 | A write that did not happen | No code runs, so no barrier can. To label all that a branch could have written takes an analysis of the whole program |
 | A method that is running at a late attach | The JVM does not take new code for it |
