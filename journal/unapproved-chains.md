@@ -9,6 +9,8 @@ The property test of the time made one edit, and knew only categories, combinati
 | **Keep the rules, and hold them to the flows** | `UnapprovedChainsTest` makes 600 chains of up to 15 edits, and applies each that spares one owner. None may give her data a new way out |
 
 That test follows her data as it is, through any chain of declassifiers, beside another category, as a withdrawn member's and as a copied file.
-It does not edit sources, `subjects`, `pure_functions` or `heap_exempt`, which have tests of their own.
+It also edits `subjects` and `max_age`, and follows a batch and a table's row. It does not edit sources, `pure_functions` or `heap_exempt`, which have tests of their own.
+
+The rules weigh the fields that they know. `Weighed` lists those, and a change to a section with any other needs every owner. So a new field is a loosening until somebody shows otherwise.
 
 **Wrong guesses.** Its first counterexamples were its own. A folder cannot hold a copy of what it never admitted. An owner who lets a declassifier make her data public has no say in new places.

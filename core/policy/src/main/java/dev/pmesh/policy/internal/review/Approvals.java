@@ -61,7 +61,14 @@ public final class Approvals {
    * none.
    */
   public static Map<String, List<String>> required(Policy before, Policy after) {
+    return required(before, after, Weighed.BY_APPROVALS);
+  }
+
+  static Map<String, List<String>> required(Policy before, Policy after, Weighed weighed) {
     var approvals = new Approvals(before.compiled(), after.compiled());
+    for (String section : weighed.doubtful(approvals.was, approvals.is)) {
+      approvals.askEveryOwner("the change to " + section + " is not shown to be a tightening");
+    }
     approvals.was.categories().forEach(approvals::category);
     approvals.was.combinations().rules().forEach(approvals::combination);
     approvals.was.never().rules().forEach(approvals::never);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Declassifier;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -63,8 +65,15 @@ class UnapprovedChainsTest {
                   "{by: [app], remove: %s, add: %s, approved_by: %s}"
                       .formatted(some(CATEGORIES), some(CATEGORIES), CATEGORIES)));
     }
+    String brief = "{default: opt_out, max_age: 1h}";
     PURPOSES.forEach(
-        name -> draws.put("consent " + name, () -> one("", "", "", "", "opt_in", "opt_out")));
+        name ->
+            draws.put("consent " + name, () -> one("", "", "", "", "opt_in", "opt_out", brief)));
+    draws.put("destinations rows", () -> "{kind: table, carrier: true}");
+    draws.put("sources rows", () -> "[hers]");
+    draws.put("subjects rows", () -> one("", "id", "none", "aggregates"));
+    draws.put("subjects row*", () -> one("", "", "id", "none"));
+    draws.put("subjects first", () -> one("", "aggregates"));
     draws.put(
         "combinations ",
         () ->
@@ -98,7 +107,9 @@ class UnapprovedChainsTest {
         .forEach(
             (key, value) -> {
               String[] at = key.split(" ", 2);
-              if (!value.isEmpty()) {
+              boolean namesNothing =
+                  key.equals("subjects first") && "".equals(entries.get("declassifiers first"));
+              if (!value.isEmpty() && !namesNothing) {
                 text.append(begun.add(at[0]) ? at[0] + ":\n" : "");
                 text.append(at[1].isEmpty() ? "  - " : "  '" + at[1] + "': ")
                     .append(value)
@@ -110,12 +121,22 @@ class UnapprovedChainsTest {
 
   /** Each way out for her data: as it is, declassified, beside a city, or as a file's copy. */
   private static Set<String> flows(Policy version, boolean copied) {
+    Consent earlier = version.inForce(version.version(), Choices.NONE).consent();
+    Label batch =
+        Label.joinAll(
+                IntStream.range(1, 10)
+                    .mapToObj(member -> version.label(List.of("hers")).about(earlier.of(member)))
+                    .toList())
+            .portable();
     Policy policy = version.inForce(version.version(), WITHDRAWN);
     Map<String, Label> data = new HashMap<>();
     for (int member = 1; member <= 3; member++) {
       data.put(
           "member " + member, policy.label(List.of("hers")).about(policy.consent().of(member)));
     }
+    data.put("a batch from before the withdrawals", batch);
+    data.put("that batch in a table", policy.consent().ofAggregates("table:rows", batch));
+    data.put("a row", policy.consent().ofSource("table:rows", policy.label(List.of("hers"))));
     if (copied) {
       Destination place = policy.destination(FILE);
       data.put(
@@ -144,6 +165,13 @@ class UnapprovedChainsTest {
             }
           }
         });
+    // A copy is no more than her data, wherever all of that may go already.
+    for (String flow : List.copyOf(flows)) {
+      String way = flow.substring(flow.indexOf(" to "));
+      if (IntStream.rangeClosed(1, 3).allMatch(n -> flows.contains("member " + n + way))) {
+        flows.add("the copy" + way);
+      }
+    }
     return flows;
   }
 
@@ -153,7 +181,10 @@ class UnapprovedChainsTest {
       known = forms.size();
       for (String name : policy.rules().declassifiers().names()) {
         Declassifier step = policy.declassifier(name).orElseThrow();
-        forms.addAll(forms.stream().map(form -> step.apply(form).about(form.subjects())).toList());
+        forms.addAll(
+            forms.stream()
+                .map(form -> policy.consent().releasedBy(name, form, step.apply(form)))
+                .toList());
       }
     }
     return forms;
@@ -167,9 +198,30 @@ class UnapprovedChainsTest {
             rules.permits(name, "*")
                 && rules.combinations().rules().stream()
                     .noneMatch(rule -> rule.allOf().contains(name));
-    return !rules.consent().names().isEmpty()
-        || forms(policy, policy.label(List.of("hers"))).stream()
-            .noneMatch(form -> policy.categories(form).stream().allMatch(free));
+    // Under consent, only public data is free.
+    boolean asks = !rules.consent().names().isEmpty();
+    return forms(policy, policy.label(List.of("hers"))).stream()
+        .noneMatch(form -> policy.categories(form).stream().allMatch(free.and(any -> !asks)));
+  }
+
+  @Test
+  void aChangeToWhatIsNotWeighedNeedsEveryOwner() {
+    String text =
+        "{purposes: [ads], categories: {hers: {owner: her, allow: %s}}, destinations: {}, consent: {ads: %s}}";
+    Policy policy = Policy.EMPTY.next(text.formatted("[ads]", "opt_out"));
+    Policy tighter = policy.next(text.formatted("[ads]", "opt_in"));
+    assertThat(Approvals.required(policy, tighter)).isEmpty();
+    assertThat(Weighed.BY_APPROVALS.fieldsBySection())
+        .containsOnlyKeys(policy.rules().byKey().keySet());
+    Map<String, Set<String>> fewer = new HashMap<>(Weighed.BY_APPROVALS.fieldsBySection());
+    for (Runnable forget :
+        List.<Runnable>of(
+            () -> fewer.put("consent", Set.of("optIn")), () -> fewer.remove("consent"))) {
+      forget.run();
+      assertThat(Approvals.required(policy, tighter, new Weighed(fewer))).containsOnlyKeys("her");
+      Policy other = policy.next(text.formatted("[]", "opt_out"));
+      assertThat(Approvals.required(policy, other, new Weighed(fewer))).isEmpty();
+    }
   }
 
   @Test
