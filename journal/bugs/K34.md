@@ -9,8 +9,8 @@
 **Fix.** Each use of a plan that relies on listed functions is counted with their names, under an outcome of its own. The replay breaks it if one is
 gone.
 
-**Still open.** Functions that only a parameter's type calls are not counted.
+**Second fix.** Functions that only a parameter's type calls are counted too.
 
 **Cost.** One count for each such statement. A batch counts once, and a retry or a description of the statement counts too.
 
-**Test.** `FlowCountsTest.aStatementBreaksInShadowIfItsFunctionIsNoLongerPure`.
+**Test.** `FlowCountsTest.aStatementBreaksInShadowIfItsFunctionIsNoLongerPure` and `PureFunctionsTest.aFunctionThatOnlyAParametersTypeCallsIsCounted`.

@@ -9,10 +9,9 @@
 **Fix.** Every block is counted. Three new outcomes say what could open it: a source, a declassifier, or nothing. The replay judges each under the
 candidate, and reports show all three as `blocked`.
 
-**Still open.** Rows that a read of permitted rows leaves out are records and not flows, as before. A Kafka record with no label never shows as
-opening, since that takes a cut-over too.
+**Second fix.** A read of permitted rows counts each label that it leaves out, under an outcome of its own. A Kafka record with no label takes a cut-over to open, which no policy shows, so the replay names it as a gap.
 
 **Cost.** Control nodes must be upgraded before services, as an older warden rejects a report with an outcome that it does not know.
 
-**Test.** `FlowCountsTest.blocksForWantOfASourceOrADeclassifierAreCountedAndTriedInShadow` and
+**Test.** `FlowCountsTest.blocksForWantOfASourceOrADeclassifierAreCountedAndTriedInShadow`, `rowsThatAShadowWouldNoLongerLeaveOutAreCounted` and
 `CopiesTest.blocksWithNoLabelOpenOnlyWhereTheNewSourceMayGo`.

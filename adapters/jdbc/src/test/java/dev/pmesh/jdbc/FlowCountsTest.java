@@ -228,7 +228,7 @@ class FlowCountsTest extends OnDatabase {
     assertThat(site.ask("ads", "SELECT body FROM notes").rows()).isEmpty();
     site.mesh.enforcer("ads").close();
     List<FlowCount> opened = counted(Outcome.SHADOW_ALLOWED);
-    ExpectedFailure.of("opens-missing", () -> assertThat(opened).isNotEmpty());
+    assertThat(opened).extracting(FlowCount::destination).containsExactly("ads");
   }
 
   @Test

@@ -3,10 +3,12 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.util.PGobject;
 
 /** The policy's word that a function is pure does not let it read rows. */
 class PureFunctionsTest extends OnDatabase {
@@ -98,6 +100,22 @@ class PureFunctionsTest extends OnDatabase {
       assertThatThrownBy(() -> site.ask("ads", "SELECT " + call))
           .hasMessageContaining("written in C");
     }
+  }
+
+  @Test
+  void aFunctionThatOnlyAParametersTypeCallsIsCounted() throws SQLException {
+    site.admin(
+        "CREATE FUNCTION even(int) RETURNS bool IMMUTABLE RETURN $1 % 2 = 0;"
+            + " CREATE DOMAIN pair AS int CHECK (even(VALUE))");
+    site.mesh.apply("pure_functions: [even]\n" + Site.POLICY);
+    PGobject two = new PGobject();
+    two.setType("pair");
+    two.setValue("2");
+    assertThat(site.ask("matcher", "SELECT name FROM members WHERE id = ?", two).rows())
+        .containsExactly("Bo");
+    site.mesh.enforcer("matcher").close();
+    assertThat(site.mesh.tallies().stream().flatMap(tally -> tally.flows().stream()))
+        .anyMatch(flow -> flow.outcome() == Outcome.CALLED && flow.through().contains("even"));
   }
 
   private void define(String body) throws SQLException {

@@ -122,6 +122,28 @@ class ReportTest {
   }
 
   @Test
+  void aReplayShowsWhatConsentMayStopAndSaysWhatItCannotCount() {
+    Policy optOut = POLICY.next(TEXT + "consent: {ads: opt_out}");
+    Policy optIn = optOut.next(TEXT + "consent: {ads: opt_in}");
+    Replay stricter = Replay.of(FLOWS, optOut, optIn);
+    assertThat(stricter.broken())
+        .extracting(Replay.Change::reason)
+        .containsOnly("only data of members who have not granted ads");
+    assertThat(stricter.unjudged()).singleElement().asString().contains("name no members");
+    assertThat(Replay.of(FLOWS, POLICY, optOut).broken()).hasSize(2);
+    assertThat(Replay.of(FLOWS, optIn, optIn.next(TEXT)).broken()).isEmpty();
+
+    Policy elsewhere = POLICY.next(TEXT + "consent: {matchmaking: opt_in}");
+    assertThat(Replay.of(FLOWS, POLICY, elsewhere).broken()).isEmpty();
+    assertThat(Replay.of(FLOWS, POLICY, elsewhere).unjudged()).isEmpty();
+    Policy listed = optOut.next(TEXT + "consent: {ads: opt_out}\nsubjects: {clicks: key}");
+    assertThat(Replay.of(FLOWS, optOut, listed).unjudged())
+        .singleElement()
+        .asString()
+        .contains("subjects");
+  }
+
+  @Test
   void aReplayListsWhatACandidateBreaksAndOpens() {
     Policy candidate =
         POLICY.next(

@@ -115,7 +115,9 @@ public record FlowCount(
     /** A statement ran on the policy's word that the functions in {@code through} are pure. */
     CALLED,
     /** Forbidden, and let through by a destination that only observes. */
-    OBSERVED;
+    OBSERVED,
+    /** A read of permitted rows left out those with this label. */
+    OMITTED;
 
     /** The outcome for a report, in which all blocks are alike. */
     public Outcome shown() {

@@ -6,6 +6,10 @@ import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.Rules;
+import dev.pmesh.policy.internal.review.ConsentChanges;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -41,15 +45,50 @@ public record FlowReplay(Policy current, Policy candidate) {
     return (flow.outcome().tookPlace() || flow.outcome() == FlowCount.Outcome.CALLED)
             && obstacle(current, flow, flow.label()).isEmpty()
         ? obstacle(candidate, flow, flow.label().join(gain(flow)).join(upstream))
+            .or(() -> shutOut(current, candidate, flow))
         : Optional.empty();
   }
 
   /** Why a blocked flow is still blocked now, if the candidate lets it pass. */
   public Optional<Supplier<String>> opens(FlowCount flow) {
-    return flow.outcome().shown() == FlowCount.Outcome.BLOCKED
+    return (flow.outcome().shown() == FlowCount.Outcome.BLOCKED
+                || flow.outcome() == FlowCount.Outcome.OMITTED)
             && obstacle(candidate, flow, flow.label().join(gain(flow))).isEmpty()
-        ? obstacle(current, flow, flow.label())
+        ? obstacle(current, flow, flow.label()).or(() -> shutOut(candidate, current, flow))
         : Optional.empty();
+  }
+
+  /** A count names no members, so any of its transfers may be of those whom consent keeps out. */
+  private static Optional<Supplier<String>> shutOut(Policy from, Policy to, FlowCount flow) {
+    return flow.outcome().isTransfer()
+        ? ConsentChanges.shutOut(from, to, flow.destination()).stream()
+            .findFirst()
+            .map(whose -> () -> "only " + whose)
+        : Optional.empty();
+  }
+
+  /** What a replay of these flows cannot tell, in sentences. */
+  public List<String> unjudged(List<FlowCount> flows) {
+    List<String> gaps = new ArrayList<>();
+    Rules was = current.rules();
+    Rules is = candidate.rules();
+    if (flows.stream()
+        .anyMatch(
+            flow ->
+                shutOut(current, candidate, flow).isPresent()
+                    || shutOut(candidate, current, flow).isPresent())) {
+      gaps.add(
+          "Counts name no members, so each transfer that consent may now decide otherwise is counted."
+              + " Rows that scans leave out for consent are not.");
+    }
+    if (!is.consent().names().isEmpty() && !was.subjects().saysTheSameAs(is.subjects())) {
+      gaps.add("Counts name no members, so they do not show what the change to subjects does.");
+    }
+    if (!was.sources().saysTheSameAs(is.sources())
+        && flows.stream().anyMatch(flow -> flow.outcome() == FlowCount.Outcome.REJECTED)) {
+      gaps.add("Records with no valid label stay blocked here, though a cut-over may open them.");
+    }
+    return gaps;
   }
 
   private Optional<Supplier<String>> obstacle(Policy policy, FlowCount flow, Label label) {

@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
  * @param opened blocked then and now, and allowed by the candidate
  * @param relabelled still allowed, with a stricter label from a source or a declassifier
  * @param downstream blocked by the candidate wherever they carry data that was relabelled
+ * @param unjudged what the counts cannot tell of this candidate
  */
 public record Replay(
     long transfers,
@@ -36,6 +37,7 @@ public record Replay(
     List<Change> opened,
     List<Change> relabelled,
     List<Change> downstream,
+    List<String> unjudged,
     FlowGaps coverage) {
 
   /** A flow, with what it gains or the reason of the policy that blocks it. */
@@ -61,12 +63,14 @@ public record Replay(
             flow ->
                 Optional.ofNullable(upstream.get(flow))
                     .flatMap(gain -> retrial.breaks(flow, gain))),
+        retrial.unjudged(flows),
         FlowGaps.of(report));
   }
 
   private static boolean isReplayed(FlowCount flow) {
     return flow.outcome() == Outcome.ALLOWED
         || flow.outcome().shown() == Outcome.BLOCKED
+        || flow.outcome() == Outcome.OMITTED
         || flow.outcome() == Outcome.DECLASSIFIED;
   }
 

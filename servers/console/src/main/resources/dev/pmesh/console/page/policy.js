@@ -112,7 +112,7 @@ async function preview() {
 
 const part = (title, headings, items, cells) => items.length > 0 && [h('h3', {}, title), table(headings, items, cells)];
 
-function traffic({ transfers, broken, opened, relabelled, downstream, coverage }) {
+function traffic({ transfers, broken, opened, relabelled, downstream, unjudged, coverage }) {
   const headings = ['From', 'To', 'Transfers', 'Rule'];
   const cells = ({ flow, reason }) => [flow.source, flow.destination, number(flow.count), reason];
   const count = broken.reduce((sum, { flow }) => sum + flow.count, 0);
@@ -120,6 +120,7 @@ function traffic({ transfers, broken, opened, relabelled, downstream, coverage }
     h('p', { class: `notice ${count > 0 || downstream.length > 0 ? 'bad' : 'good'}` },
       `It would block ${number(count)} more of the ${number(transfers)} transfers of the last 15 minutes.`,
       downstream.length > 0 && ' Stricter labels may stop others further on.'),
+    unjudged.map((gap) => h('p', { class: 'notice' }, gap)),
     blindSpots(coverage),
     part('Live traffic that would break', headings, broken, cells),
     part('Traffic further on that may break', headings, downstream, cells),

@@ -57,6 +57,7 @@ public final class FlowText {
     if (!table.toString().isEmpty()) {
       lines.add(table.toString());
     }
+    replay.unjudged().forEach(gap -> lines.add("GAP: " + gap));
     lines.add(coverage(replay.coverage()));
     return String.join("\n", lines);
   }

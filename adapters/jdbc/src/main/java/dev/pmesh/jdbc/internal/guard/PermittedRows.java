@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Origin;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
@@ -10,6 +11,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
@@ -138,6 +140,10 @@ final class PermittedRows {
         labels.add(index, row);
       } else {
         refused.add(kinds.getString(1));
+        if (Clearance.isWhole(row, sources, index)) {
+          Origin origin = plan.footprint().origins(gate).of(index);
+          gate.count(origin, session.readers().last(), held, FlowCount.Outcome.OMITTED);
+        }
         addRises(index, kinds.getString(1), row.label());
         omitted = omitted.join(row.label());
         count += kinds.getLong(2);

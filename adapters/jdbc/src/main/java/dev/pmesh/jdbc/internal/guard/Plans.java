@@ -115,15 +115,21 @@ final class Plans {
 
   /** Counts the functions that a plan relies on, so that a policy which drops one can be tried. */
   private Plan use(String sql, Entry entry) {
-    if (!entry.calls.isEmpty() && !sql.startsWith(UNKEYED)) {
-      List<String> functions = entry.calls.stream().map(Call::function).toList();
+    if (!sql.startsWith(UNKEYED)) {
+      count(entry.calls, entry.plan.footprint().origin());
+    }
+    return entry.plan;
+  }
+
+  private void count(List<Call> calls, String where) {
+    if (!calls.isEmpty()) {
+      List<String> functions = calls.stream().map(Call::function).toList();
       gate.count(
           new Origin(gate.self().name(), functions),
-          gate.target(entry.plan.footprint().origin()),
+          gate.target(where),
           Label.PUBLIC,
           FlowCount.Outcome.CALLED);
     }
-    return entry.plan;
   }
 
   private Optional<UntraceableException> refusal(List<Call> calls) {
@@ -132,6 +138,11 @@ final class Plans {
 
   /** Refuses calls that the policy does not allow, or is wrong to allow. */
   void requirePure(Access access, List<Call> calls) throws SQLException {
+    requireListed(access, calls);
+    count(calls, "a parameter's type");
+  }
+
+  private void requireListed(Access access, List<Call> calls) throws SQLException {
     if (!calls.isEmpty()) {
       Optional<UntraceableException> refusal = schema.refusal(access, calls, gate.policy());
       if (refusal.isPresent()) {
@@ -198,7 +209,7 @@ final class Plans {
     Input whole = write == null ? null : whole(access, write.table());
     Table written = whole == null ? null : whole.table();
     List<Call> calls = calls(analysis, effects, inputs, views, written, access);
-    requirePure(access, calls);
+    requireListed(access, calls);
     Set<Table> changed = new LinkedHashSet<>(effects.written().keySet());
     Optional.ofNullable(written).ifPresent(changed::add);
     Set<Table> relations = new LinkedHashSet<>(Footprint.relations(inputs, views));

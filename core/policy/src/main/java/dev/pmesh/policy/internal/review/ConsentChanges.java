@@ -1,15 +1,17 @@
 package dev.pmesh.policy.internal.review;
 
+import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
+import dev.pmesh.policy.Section;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Finds what a change lets through that members' choices kept out before. */
-final class ConsentChanges {
+public final class ConsentChanges {
   private final Rules was;
   private final Rules is;
   private final List<String> found = new ArrayList<>();
@@ -31,6 +33,35 @@ final class ConsentChanges {
       }
     }
     return changes.found;
+  }
+
+  /** In words, whose data one policy lets into a destination, and another keeps out. */
+  public static List<String> shutOut(Policy from, Policy to, String destination) {
+    Section<Rule.Consent> asked = to.rules().consent();
+    List<String> whose = new ArrayList<>();
+    for (String purpose : asked.names()) {
+      Rule.Consent now = asked.find(purpose).orElseThrow();
+      Optional<Rule.Consent> old =
+          from.rules().consent().find(purpose).filter(any -> needs(from, destination, purpose));
+      if (!needs(to, destination, purpose)) {
+        continue;
+      }
+      if (old.isEmpty()) {
+        whose.add("data of unknown members, and of those who have withdrawn from " + purpose);
+      }
+      if (now.optIn() && old.filter(Rule.Consent::optIn).isEmpty()) {
+        whose.add("data of members who have not granted " + purpose);
+      }
+      if (old.filter(rule -> rule.maxAgeSeconds() > now.maxAgeSeconds()).isPresent()) {
+        whose.add("aggregates that are too old for " + purpose);
+      }
+    }
+    return whose;
+  }
+
+  private static boolean needs(Policy policy, String destination, String purpose) {
+    Destination place = policy.destination(destination);
+    return !place.observes() && Names.hits(place.purposes(), purpose);
   }
 
   private void purpose(String name, Rule.Consent old) {

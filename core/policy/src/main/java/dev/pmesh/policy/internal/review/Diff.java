@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param gained categories that may now go, each by itself, where they could not. One that must
  *     first pass a declassifier shows as {@code NAME (declassified)}. A pure function shows as
  *     {@code function NAME}, and an opt-out as {@code opt-out NAME}. Where no category accounts for
- *     it, a source shows as {@code source NAME} and a combination as {@code ONE with OTHER}.
+ *     it, a source shows as {@code source NAME} and a combination as {@code ONE with OTHER}. What
+ *     only consent decides shows in words.
  * @param lost the reverse
  * @param edits every rule that differs
  * @param approvals as {@link Approvals#required}
@@ -80,6 +81,10 @@ public record Diff(
       closed.addAll(closedToPlain);
       room -= add(gained, labels.gained(region, opened), "%s", where);
       room -= add(lost, labels.lost(region, closed), shut, where);
+      if (now.known() && region.under(before).known()) {
+        room -= add(lost, ConsentChanges.shutOut(before, after, where.get(0)), "%s", where);
+        room -= add(gained, ConsentChanges.shutOut(after, before, where.get(0)), "%s", where);
+      }
       boolean forgot = region.under(before).stateless();
       if (now.known() && (now.stateless() != forgot || region.isEmptied())) {
         room -= add(forgot ? lost : gained, where, "what comes back from %s", UNLABELLED);

@@ -15,6 +15,25 @@ import org.junit.jupiter.api.Test;
 
 class ReviewTest {
   @Test
+  void aDiffShowsWhoseDataConsentLetsInOrKeepsOut() {
+    String text =
+        """
+        purposes: [ads, feed]
+        categories: {profile: {owner: product, allow: ["*"]}}
+        destinations: {ads: {kind: sink, purposes: [ads]}, feed: {kind: sink, purposes: [feed]}}
+        """;
+    Policy optOut = Policy.EMPTY.next(text + "consent: {ads: opt_out}");
+    Diff stricter = Diff.between(optOut, optOut.next(text + "consent: {ads: opt_in}"));
+    assertThat(stricter.lost())
+        .containsExactly(
+            new Diff.Flows(List.of("data of members who have not granted ads"), List.of("ads")));
+    assertThat(stricter.gained()).isEmpty();
+    Diff dropped = Diff.between(optOut, optOut.next(text));
+    assertThat(dropped.gained()).singleElement().asString().contains("withdrawn from ads");
+    assertThat(dropped.lost()).isEmpty();
+  }
+
+  @Test
   void aDiffListsFlowsGainedAndLost() {
     Policy after =
         POLICY.next(Samples.edited("[product, matchmaking, safety]", "[ads, matchmaking, safety]"));
