@@ -346,6 +346,7 @@ class AdminApiTest {
                     "Consents/Change",
                     "Consents/Fence",
                     "Consents/Show",
+                    "Consents/Complete",
                     "Consents/InForce",
                     "Backup"),
             Role.CONTROL,

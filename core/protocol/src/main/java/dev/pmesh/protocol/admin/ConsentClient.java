@@ -231,6 +231,11 @@ public final class ConsentClient {
     return step.getFenced() ? edition : 0;
   }
 
+  /** Says that the roots lack no earlier control plane's choices, so that opt_out may begin. */
+  public void declareComplete() {
+    var unused = call(COMMIT, root -> root.complete(Empty.getDefaultInstance()));
+  }
+
   /** A member's choices and their history, and if asked also where the member's data may be. */
   public MemberReport show(long member, boolean destinations) {
     var query = MemberQuery.newBuilder().setMember(member).setDestinations(destinations).build();

@@ -42,7 +42,7 @@ final class Ballots {
   private final Recent grants = new Recent();
   private final Recent refusals = new Recent();
   private final ListMultimap<Long, StampedChoice> byMember = ArrayListMultimap.create();
-  private final boolean maybeLost;
+  private boolean maybeLost;
   private Choices choices;
   private Policy inForce;
 
@@ -67,22 +67,21 @@ final class Ballots {
     return grants.horizon;
   }
 
-  /** Rejects a first policy that takes members to consent whose withdrawals may have been lost. */
+  /** Rejects a policy that begins to take members to consent whose withdrawals may be lost. */
   void requireChoicesFor(Policy next) {
-    var asked = next.rules().consent();
-    if (mayLackChoices()
-        && asked.names().stream().anyMatch(name -> !asked.find(name).orElseThrow().optIn())) {
+    if (maybeLost && !optOuts(inForce).containsAll(optOuts(next))) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "these roots started empty, and lack any withdrawals that earlier ones had; write"
-                  + " opt_in in the first policy, run 'pmesh consent import' if members have chosen,"
-                  + " and then apply opt_out")
+              "these roots started empty, and lack any withdrawals and erasures that earlier ones"
+                  + " had. If no member has chosen, run 'pmesh consent import --complete'. Otherwise"
+                  + " apply opt_in, run that with a file of all choices, and then apply opt_out")
           .asRuntimeException();
     }
   }
 
-  private boolean mayLackChoices() {
-    return maybeLost && inForce.version() == 0;
+  private static List<String> optOuts(Policy policy) {
+    var asked = policy.rules().consent();
+    return asked.names().stream().filter(name -> !asked.find(name).orElseThrow().optIn()).toList();
   }
 
   long publish(Policy policy) {
@@ -101,6 +100,7 @@ final class Ballots {
     if (!batch.getRecovered()) {
       requireFresh(batch, history, suspended);
     }
+    maybeLost &= !batch.getComplete();
     Outcome.Builder outcome = count(batch.getChoicesList());
     if (!batch.getRecovered()) {
       grants.forgetOldest();
@@ -183,7 +183,7 @@ final class Ballots {
   }
 
   void save(RootState.Builder state) {
-    if (mayLackChoices()) {
+    if (maybeLost) {
       state.getConsentBuilder().setMaybeLost(true);
     }
     if (!byMember.isEmpty() || inForce.edition() != inForce.version()) {

@@ -171,6 +171,11 @@ public final class Ledger {
     ballots.requireFresh(batch, view.stretches(), view.suspended);
   }
 
+  /** Rejects a policy that needs choices which these roots may have lost. */
+  public synchronized void requireChoicesFor(Policy next) {
+    ballots.requireChoicesFor(next);
+  }
+
   /** The newest editions that this root had applied so long ago. */
   public synchronized Ages olderThan(long nanos) {
     return Ages.newBuilder()
@@ -406,7 +411,10 @@ public final class Ledger {
     }
     requireApprovals(version);
     Policy next = view.policy.applyDelta(version.getDelta().toByteArray());
-    ballots.requireChoicesFor(next);
+    if (view.policy.version() == 0) {
+      // Later ones are checked before they enter the log, as an earlier release took those.
+      ballots.requireChoicesFor(next);
+    }
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
     long edition = ballots.publish(next, view.stretches().getLost());
     if (version.getResume()) {

@@ -68,6 +68,17 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
   }
 
   @Override
+  public void complete(Empty request, StreamObserver<Empty> out) {
+    Replies.one(
+        out,
+        () -> {
+          var batch = ChoiceBatch.newBuilder().setComplete(true).addCallers(Access.certificate());
+          var unused = consensus.write(Ledger.command().setChoices(batch));
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
   public void show(MemberQuery query, StreamObserver<MemberReport> out) {
     Replies.one(out, () -> reports.of(query));
   }

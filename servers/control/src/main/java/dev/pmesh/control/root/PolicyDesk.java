@@ -118,6 +118,7 @@ final class PolicyDesk {
     if (!view.suspended()) {
       proposal.requireSourcesExist(ledger.inventory(), request.getBareRoutes());
     }
+    ledger.requireChoicesFor(proposal.next());
     proposal.requireApproval(approvers);
     // With no leases nobody can answer for the flows, and the look after the fence still follows.
     Map<Label, List<String>> outdated =

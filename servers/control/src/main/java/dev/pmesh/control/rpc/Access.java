@@ -54,6 +54,7 @@ public final class Access implements ServerInterceptor {
           entry("Consents/Before", EnumSet.of(ADMIN, SERVICE, CONTROL)),
           entry("Consents/Change", Set.of(ADMIN, SERVICE)),
           entry("Consents/Fence", Set.of(ADMIN, SERVICE)),
+          entry("Consents/Complete", Set.of(ADMIN)),
           entry("Consents/InForce", Set.of(ADMIN)),
           entry("Consents/Show", EnumSet.of(ADMIN, SERVICE, AUDITOR)),
           entry("Admin/Commit", Set.of(ADMIN)),

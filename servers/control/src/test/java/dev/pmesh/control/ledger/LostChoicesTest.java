@@ -3,9 +3,11 @@ package dev.pmesh.control.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentState;
+import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.protocol.wire.Stretches;
 import org.junit.jupiter.api.Test;
 
 class LostChoicesTest {
@@ -20,10 +22,13 @@ class LostChoicesTest {
     Policy first = Policy.EMPTY.next(text.formatted("opt_in"));
     assertThat(ballots.publish(first)).isOne();
     Policy second = first.next(text.formatted("opt_out"));
-    ExpectedFailure.of(
-        "second-policy-forgets-withdrawals",
-        () ->
-            assertThatThrownBy(() -> ballots.requireChoicesFor(second))
-                .hasMessageContaining("started empty"));
+    RootState.Builder saved = RootState.newBuilder();
+    ballots.save(saved);
+    Ballots later = new Ballots(saved.getConsent(), first);
+    assertThatThrownBy(() -> later.requireChoicesFor(second)).hasMessageContaining("started empty");
+    ChoiceBatch complete = ChoiceBatch.newBuilder().setComplete(true).build();
+    assertThat(later.cast(complete, Stretches.getDefaultInstance(), false).getEdition())
+        .isEqualTo(2);
+    later.requireChoicesFor(second);
   }
 }

@@ -14,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Reads members' choices from CSV, a row at a time. Each failure names the file and the row. */
@@ -34,6 +36,7 @@ record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
             .withFeatures(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.TRIM_SPACES);
     long row = 1;
     long count = 0;
+    Set<Long> erased = new HashSet<>();
     try (MappingIterator<String[]> rows = reader.readValues(file.toFile())) {
       String[] header = rows.hasNextValue() ? rows.nextValue() : new String[0];
       int[] at = positions(header);
@@ -43,7 +46,14 @@ record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
           throw new IllegalArgumentException("it has more columns than the first row names");
         }
         if (!Arrays.stream(cells).allMatch(String::isEmpty)) {
-          out.accept(choice(cells, at));
+          Choice choice = choice(cells, at);
+          if (choice.action() == Choice.Action.ERASE) {
+            erased.add(choice.member());
+          } else if (choice.action() == Choice.Action.GRANT && erased.contains(choice.member())) {
+            throw new IllegalArgumentException(
+                "a grant cannot follow its member's erasure in one file; import it afterwards");
+          }
+          out.accept(choice);
           count++;
         }
       }
@@ -71,11 +81,22 @@ record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
         switch (cells[at[2]].toLowerCase(Locale.ROOT)) {
           case "grant" -> ids.reading().grant(member, cells[at[1]]);
           case "withdraw" -> ids.reading().withdraw(member, cells[at[1]]);
+          case "erase" -> erasure(member, cells[at[1]]);
           default ->
               throw new IllegalArgumentException(
-                  "the choice is grant or withdraw, not '" + Output.printable(cells[at[2]]) + "'");
+                  "the choice is grant, withdraw or erase, not '"
+                      + Output.printable(cells[at[2]])
+                      + "'");
         };
     choice.requireAskedBy(policy);
     return choice;
+  }
+
+  private Choice erasure(String member, String purpose) {
+    if (!purpose.isEmpty()) {
+      throw new IllegalArgumentException(
+          "an erasure is of all purposes, so leave that column empty");
+    }
+    return ids.reading().erase(member);
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,9 +33,17 @@ import picocli.CommandLine.Parameters;
 public final class ImportCommand extends AdminCommand {
   @Parameters(
       paramLabel = "FILE",
+      arity = "0..1",
       description =
-          "Its first row names the columns member, purpose and choice (grant or withdraw).")
-  private Path file;
+          "Its first row names the columns member, purpose and choice (grant, withdraw or erase).")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--complete",
+      description =
+          "Say that the roots now lack no choice that an earlier control plane had. Roots that"
+              + " started empty take no opt_out until then. If there are none, give no FILE.")
+  private boolean complete;
 
   @Option(
       names = "--separator",
@@ -52,6 +61,24 @@ public final class ImportCommand extends AdminCommand {
 
   @Override
   int run(AdminClient admin) throws IOException {
+    if (file == null && !complete) {
+      throw new IllegalArgumentException("give a FILE of choices, or --complete");
+    }
+    if (file != null) {
+      load(admin, file);
+    }
+    if (complete) {
+      admin.consent().declareComplete();
+      output.note("The members' choices count as complete.");
+    }
+    long imported = done - leftOut;
+    output.result(
+        Map.of("imported", imported, "leftOut", leftOut),
+        "Choices imported and fenced: " + imported);
+    return OK;
+  }
+
+  private void load(AdminClient admin, Path file) throws IOException {
     Outset began = Invocation.outset();
     ConsentClient consent = admin.consent();
     Position position = consent.position(began);
@@ -75,11 +102,9 @@ public final class ImportCommand extends AdminCommand {
           "Grants left out, as their members may have withdrawn since the import began: "
               + leftOut);
     }
-    long imported = done - leftOut;
-    output.result(
-        Map.of("imported", imported, "leftOut", leftOut),
-        "Choices imported and fenced: " + imported);
-    return OK;
+    if (lastWords.hasErasures()) {
+      output.note("No row was deleted. Run 'pmesh consent erase --again' for the erased members'.");
+    }
   }
 
   /** Gives the number of all choices in the file. */

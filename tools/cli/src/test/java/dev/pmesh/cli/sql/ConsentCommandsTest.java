@@ -57,7 +57,7 @@ class ConsentCommandsTest extends OnALocalCluster {
     String rows =
         "\uFEFFChoice,member,purpose\r\nwithdraw,1,ads\r\n\r\n\"withdraw\", 3 ,ads\r\ngrant,1,ads\r\n";
     assertThat(pmesh(1, "consent", "import", file("bad.csv", rows + "withdraw,4,ads\nno,5,ads")))
-        .contains("bad.csv: row 7: the choice is grant or withdraw, not 'no'");
+        .contains("bad.csv: row 7: the choice is grant, withdraw or erase, not 'no'");
     assertThat(pmesh(0, "consent", "import", file("good.csv", rows))).contains("#] 3 of 3");
     for (String four : List.of("4.000", "4E+00", "4,000", "4\u00a0")) {
       String sheet = file("sheet.csv", rows + "withdraw,\"" + four + "\",ads");

@@ -49,6 +49,15 @@ class RepeatedImportTest extends OnALocalCluster {
     assertThat(consenting())
         .as("after a whole run it is a new import")
         .containsExactly(7L, 8L, 42L);
+
+    String erasure = "member,purpose,choice\n8,,erase\n";
+    assertThat(pmesh(1, "consent", "import", file("back.csv", erasure + "8,ads,grant")))
+        .contains("row 3: a grant cannot follow");
+    assertThat(consenting()).containsExactly(7L, 8L, 42L);
+    assertThat(pmesh(0, "consent", "import", "--complete", file("erased.csv", erasure)))
+        .contains("erase --again", "count as complete");
+    assertThat(consenting()).containsExactly(7L, 42L);
+    assertThat(pmesh(1, "consent", "import")).contains("give a FILE");
   }
 
   private List<Long> consenting() {
