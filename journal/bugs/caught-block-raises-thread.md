@@ -1,9 +1,11 @@
 # A block that is caught outside its scope blocks later requests
 
 **Found by** rerunning the cases of [pipelined-write-skips-consent](pipelined-write-skips-consent.md) and [sqlclient-drops-member](sqlclient-drops-member.md) after their fixes.
-No row of the withdrawn member arrives now. But only 1 of a consenting member's 10 does, so both cases still fail.
+No row of the withdrawn member arrived. But only 1 of a consenting member's 10 did, so both cases still failed.
 
-**Cause,** as far as it is known. The loop joins a stage, and catches its `CompletionException` after the scope has closed. The agent then gives the loop's variables the blocked member.
-A copy of the second case that handles the block inside the scope passes. Whether 135fd41f does the same was not tried.
+**Cause.** A variable has the label of the zone that set it, unless it holds a block. A stage's `join` wraps the block in a `CompletionException`, which the closing of the scope keeps in a variable.
+The test of its cause then labelled the next statement, which chose the next member.
 
-**It is open,** with no test yet.
+**Fix.** The JDK's two wrappers count as the block itself, if their message is only their cause's.
+
+**Test.** `VariablesTest.aBlockThatIsJoinedAndCaughtOutsideItsScopeLeavesTheNextRequestAlone`.

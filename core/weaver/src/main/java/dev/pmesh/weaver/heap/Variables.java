@@ -6,6 +6,8 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,16 @@ final class Variables implements Runnable {
         || value instanceof Sealed
         || value instanceof Future
         || value instanceof Label
-        || value instanceof FlowException;
+        || value instanceof FlowException
+        || (value instanceof Exception thrown && onlyWrapsAnOutcome(thrown));
+  }
+
+  /** As a future's {@code join} and {@code get} throw a block. */
+  private static boolean onlyWrapsAnOutcome(Exception thrown) {
+    return (thrown.getClass() == CompletionException.class
+            || thrown.getClass() == ExecutionException.class)
+        && thrown.getCause() instanceof FlowException outcome
+        && outcome.toString().equals(thrown.getMessage());
   }
 
   /** For {@code n++}, which tells the code nothing. */

@@ -2,11 +2,17 @@ package dev.pmesh.weaver.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.weaver.MeshFixture;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +47,28 @@ class VariablesTest extends MeshFixture {
     }
     faith = town;
     assertSendsAs(false, faith);
+  }
+
+  @Test
+  void aBlockThatIsJoinedAndCaughtOutsideItsScopeLeavesTheNextRequestAlone() {
+    for (boolean quotes : new boolean[] {false, true}) {
+      String next = "";
+      try (Scope request = enforcer.enter("home")) {
+        String faith = readReligion();
+        Gate gate = enforcer.gate();
+        FlowException block =
+            Objects.requireNonNull(gate.trySend(gate.zone(), gate.target("ads"))).await();
+        if (quotes) {
+          throw new CompletionException(faith, block);
+        }
+        CompletableFuture.failedFuture(block).join();
+      } catch (CompletionException e) {
+        if (e.getCause() instanceof BlockedException) {
+          next = "blocked";
+        }
+      }
+      assertSendsAs(quotes, next);
+    }
   }
 
   @Test
