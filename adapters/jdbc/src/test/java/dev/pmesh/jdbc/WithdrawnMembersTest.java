@@ -172,6 +172,9 @@ class WithdrawnMembersTest extends OnDatabase {
             "SELECT sum(id) FROM members WHERE name = 'Cy'",
             "SELECT sum(id) FILTER (WHERE name = 'Cy') FROM members",
             "SELECT avg(CASE name WHEN 'Cy' THEN id ELSE 0 END) FROM members",
+            "SELECT sum(CASE id WHEN 3 THEN ascii(name) * 100 ELSE 1 END) FROM members",
+            "SELECT sum(1 + (CASE WHEN name <> 'Cy' THEN id ELSE ascii(name) END)) FROM members",
+            "SELECT sum(CASE WHEN id > 0 THEN CASE WHEN 3 / id = 1 THEN 9 ELSE 1 END END) FROM members",
             "SELECT count(nullif(name, 'A')) FROM towns",
             "SELECT count(*) FROM members WHERE name = 'Cy' GROUP BY ()",
             "SELECT count(*) FROM members WHERE name = 'Cy' GROUP BY ROLLUP (city)",
@@ -189,6 +192,11 @@ class WithdrawnMembersTest extends OnDatabase {
             readAfterCyWithdraws(
                 "SELECT sum(DISTINCT id ORDER BY id), count(*) FILTER (WHERE name = 'Bo') FROM members"))
         .containsExactly("65|1");
+    assertThat(
+            readAfterCyWithdraws(
+                "SELECT sum(CASE WHEN id = 2 THEN 5 WHEN 1 / (id - 2) < 9 THEN 2 ELSE (SELECT CASE WHEN"
+                    + " true THEN 1 END) END) FROM members"))
+        .containsExactly("23");
   }
 
   @Test

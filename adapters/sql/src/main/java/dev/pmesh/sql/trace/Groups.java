@@ -11,6 +11,7 @@ import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -40,7 +41,8 @@ final class Groups {
         || (select.getGroup() == null && calls.stream().noneMatch(Groups::isAggregate))
         || columns == 0
         || parsed.selectListEnd() <= 0
-        || columns + (calls.size() + 1L) * queries.trace.uses.size() > Limits.COLUMNS / 2
+        || columns + (calls.size() + arms(template.tokens()) + 1L) * queries.trace.uses.size()
+            > Limits.COLUMNS / 2
         || queries.outline.advancesSequence()
         || queries.outline.advisory()
         || mixesRows(template.tokens())) {
@@ -92,15 +94,30 @@ final class Groups {
   }
 
   private static List<Sql> counts(List<Leaf> totals, Template template, Rewrite rewrite) {
-    return totals.stream().map(total -> counts(total, template, rewrite)).distinct().toList();
+    Set<Sql> all = new LinkedHashSet<>();
+    for (Leaf total : totals) {
+      Tokens tokens = template.tokens();
+      Span inside = tokens.inside(total.span().to());
+      int from = tokens.skip(tokens.skip(inside.from(), "distinct"), "all");
+      Span value = new Span(from, tokens.find(inside, "order", "by"));
+      Sql adds = counts(total, value, template, rewrite);
+      all.add(adds);
+      for (Sql arm : new Arms(template, rewrite).in(value)) {
+        all.add(Sql.concat("CASE WHEN ", adds, " THEN ", arm, " END"));
+      }
+    }
+    return List.copyOf(all);
+  }
+
+  /** No fewer than the totals have. */
+  private static long arms(Tokens tokens) {
+    return IntStream.range(0, tokens.size()).filter(at -> Arms.beginsResult(tokens, at)).count();
   }
 
   /** The condition under which a row adds to a total. */
-  private static Sql counts(Leaf total, Template template, Rewrite rewrite) {
+  private static Sql counts(Leaf total, Span value, Template template, Rewrite rewrite) {
     Tokens tokens = template.tokens();
     Span inside = tokens.inside(total.span().to());
-    int from = tokens.skip(tokens.skip(inside.from(), "distinct"), "all");
-    Span value = new Span(from, tokens.find(inside, "order", "by"));
     boolean filtered = tokens.is(inside.to() + 1, "filter", "(", "where");
     Sql.Builder out = Sql.builder();
     if (filtered) {
@@ -108,7 +125,7 @@ final class Groups {
       template.print(new Span(filter.from() + 1, filter.to()), rewrite, out.add("CASE WHEN "));
       out.add(" THEN ");
     }
-    if (value.isEmpty() || tokens.is(from, "*")) {
+    if (value.isEmpty() || tokens.is(value.from(), "*")) {
       out.add("true");
     } else {
       boolean count = total.last().equals("count");
