@@ -10,6 +10,8 @@
 
 **Not taken.** A hashed key of its own could not be found from the plain number, so a withdrawal under one would not bind the other.
 
-**What is left.** A grant under the plain number lifts that refusal, and the erasure is then not repeated. Until then the plain number counts as erased too, though its rows stay.
+**Second fix** (long-padded-ids). A grant under the plain number lifted that refusal. Now rows under such an id have no member, as a header or key with it had none, so no choice opens them. Nor does that grant end the erasure.
 
-**Test.** `WithdrawnMembersTest.aPaddedIdWithNoKeyOfItsOwnCanWithdrawAndBeErased`.
+**Cost.** Their data never reaches a purpose with consent, and the plain number counts as erased too, though its rows stay.
+
+**Test.** `WithdrawnMembersTest.aPaddedIdWithNoKeyOfItsOwnCanWithdrawAndBeErased`, and `ManyMembersRowsTest.aPaddedIdWithNoKeyOfItsOwnNeverFollowsThePlainNumbersChoice`.

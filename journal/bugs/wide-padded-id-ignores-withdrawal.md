@@ -8,6 +8,9 @@
 
 **Fix.** On both sides, an id of 32 digits or more is a text or a UUID again, so a withdrawal under it binds it. To make it a number would have changed its key, and lost the withdrawals that the last release stored.
 
-**Cost.** The plain number's withdrawal still does not bind such an id. That part is open, and needs a key that holds both.
+**Second fix.** The plain number's withdrawal still did not bind such an id. It is now no sure id: its data has unknown members, and a choice under it needs `--text-ids`.
+A key of the padded kind would have lost the withdrawals that are stored under its hash. Two keys for one row would have doubled the filter of every scan.
 
-**Test.** `ManyMembersRowsTest.javaAndSqlGiveAPaddedIdOneKeyAtEveryWidth`, and for the rest `ConsentOpenBugsTest`.
+**Cost.** Such members' data never reaches a purpose with consent. That includes a UUID in a text with no hyphens, 13 leading zeros and no letter.
+
+**Test.** `ManyMembersRowsTest.javaAndSqlGiveAPaddedIdOneKeyAtEveryWidth`, and `aPaddedIdWithNoKeyOfItsOwnNeverFollowsThePlainNumbersChoice`.

@@ -29,6 +29,13 @@ CREATE OR REPLACE FUNCTION pmesh.exact_member(id text) RETURNS int8 LANGUAGE sql
       6 * (length(ltrim(id, '+')) - length(id::numeric::text)) + 2 * scale(id::numeric) + (id ^@ '+')::int)::int8 << 50)
     WHEN id::numeric NOT BETWEEN -9223372036854775808 AND 9223372036854775807 THEN pmesh.hashed_member(id) END $$;
 
+-- False for a padded number with no key of its own. Another member's choice could decide its rows.
+CREATE OR REPLACE FUNCTION pmesh.is_sure(id text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE AS $$
+  SELECT CASE
+    WHEN id !~ '^[-+]?[0-9]+(\.0+)?$' OR id ~ '^(0|-?[1-9][0-9]*)$' OR length(id) > 1024 THEN true
+    WHEN id ~ '^\+?0{0,20}(0|[1-9][0-9]{0,14})(\.00?)?$' AND id !~ '[0-9]{32}' THEN true
+    ELSE id::numeric NOT BETWEEN -9223372036854775808 AND 9223372036854775807 END $$;
+
 -- The members of a group. A ninth says that they are more than a label names.
 CREATE OR REPLACE FUNCTION pmesh.few_with(few int8[], member int8) RETURNS int8[]
 LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE COST 10 AS $$

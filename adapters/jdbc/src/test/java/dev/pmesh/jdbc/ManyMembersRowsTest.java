@@ -1,12 +1,15 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Ids;
 import dev.pmesh.policy.Members;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -145,7 +148,35 @@ class ManyMembersRowsTest extends OnDatabase {
                   "SELECT pmesh.exact_member(unnest('{" + String.join(",", ids) + "}'::text[]))"))
           .isEqualTo(
               ids.stream().map(id -> Members.isId(id) ? "" + Members.key(id) : "null").toList());
+      assertThat(
+              site.admin(
+                  "SELECT pmesh.is_sure(unnest('{" + String.join(",", ids) + "}'::text[]))::text"))
+          .isEqualTo(ids.stream().map(id -> "" + Ids.SURE.takes(id)).toList());
     }
+  }
+
+  @Test
+  void aPaddedIdWithNoKeyOfItsOwnNeverFollowsThePlainNumbersChoice() throws SQLException {
+    String wide = "0".repeat(34) + "42";
+    List<String> hers = List.of("001234567890123456", wide, "0".repeat(30) + "42");
+    String uuid = "00000000-0000-0000-0000-000000000043";
+    site.create(
+        "CREATE TABLE t_texts (id text PRIMARY KEY); INSERT INTO t_texts SELECT unnest('{%s,%s,1234567890123456,007}'::text[])"
+            .formatted(String.join(",", hers), uuid));
+    site.mesh.apply(POLICY.replace("members: id", "t_texts: id") + "  t_texts: []\n");
+    site.mesh.chooseAsync(List.of(Choice.erase(hers.get(0)), Choice.withdraw("42", "ads"))).join();
+    site.mesh.chooseAsync(List.of(Choice.grant("1234567890123456", "ads"))).join();
+    assertThat(site.mesh.policy().consent().isErased(hers.get(0))).isTrue();
+    try (Connection operator = site.operator()) {
+      Erasure erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
+      assertThat(erasure.repeat("ops", record -> {})).containsEntry("t_texts", 1L);
+    }
+    site.write("INSERT INTO t_texts VALUES ('0001234567890123456')");
+    assertThat(site.ask("ads", "SELECT id FROM t_texts").rows())
+        .containsOnly("1234567890123456", "007", uuid);
+    assertThat(site.ask("ads", "SELECT id FROM t_texts WHERE id = ?", wide).rows()).isEmpty();
+    assertThat(site.mesh.policy().consent().of(wide)).isEqualTo(Subjects.UNKNOWN);
+    assertThatThrownBy(() -> Choice.withdraw(wide, "ads")).hasMessageContaining("write it plainly");
   }
 
   @Test

@@ -238,7 +238,9 @@ public final class Choices {
       long number = Members.unpadded(member);
       if (grant) {
         for (String name : erasures) {
-          if (name.equals(ERASED) || inForm(number, name.substring(ERASED.length())) == member) {
+          // A padded id with no key of its own is not the plain number that it is filed under.
+          if (name.equals(ERASED)
+              || (number != member && inForm(number, name.substring(ERASED.length())) == member)) {
             in.apply(name).put(name.equals(ERASED) ? member : number, false);
           }
         }

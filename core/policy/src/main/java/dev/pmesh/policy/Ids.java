@@ -35,8 +35,11 @@ public enum Ids {
   }
 
   private boolean isClear(String id) {
-    return this == AS_WRITTEN
-        || Members.isUuid(id)
+    return this == AS_WRITTEN || (!Members.isTooWide(id) && isUsual(id));
+  }
+
+  private static boolean isUsual(String id) {
+    return Members.isUuid(id)
         || INTEGER.matcher(id).matches()
         || (WORD.matcher(id).matches()
             && !NUMBER.matcher(id).matches()

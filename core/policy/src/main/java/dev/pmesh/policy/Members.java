@@ -25,6 +25,7 @@ public final class Members {
   private static final Pattern UUID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\p{XDigit}{32}");
   private static final Pattern INTEGER = Pattern.compile("([-+]?\\d{1,31})(\\.0{1,31})?");
+  private static final Pattern ANY_WIDTH = Pattern.compile("([-+]?)0*(\\d{1,19})(?:\\.0+)?");
   private static final Pattern DIGITS = Pattern.compile("[1-9]\\d*|0\\b");
 
   private static final Pattern PADDED =
@@ -99,6 +100,18 @@ public final class Members {
     return isNumber(id) || isUuid(id) || plain(id).equals(id)
         ? ""
         : DIGITS.matcher(id).replaceFirst("#");
+  }
+
+  /**
+   * Whether an id is a number that is padded to 32 digits or more. Its key is a text's or a UUID's,
+   * which the plain number's choices would not bind.
+   */
+  public static boolean isTooWide(String id) {
+    Matcher number = id.length() < UUID_DIGITS ? null : ANY_WIDTH.matcher(id);
+    return number != null
+        && number.matches()
+        && !INTEGER.matcher(id).matches()
+        && new BigInteger(number.group(1) + number.group(2)).bitLength() < Long.SIZE;
   }
 
   static boolean isUuid(String id) {

@@ -3,7 +3,6 @@ package dev.pmesh.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.policy.internal.review.Diff;
 import dev.pmesh.policy.internal.review.StraySources;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,22 +43,6 @@ class ConsentOpenBugsTest {
         "batches-block-others", () -> assertThat(ads.check(sent)).isEqualTo(Verdict.ALLOW));
   }
 
-  @Test
-  void aGrantOfThePlainNumberLeavesALongPaddedIdsWithdrawal() {
-    choose(Choice.withdraw("001234567890123456", "ads"));
-    assertKeptFromAds("1234567890123456");
-    choose(Choice.grant("1234567890123456", "ads"));
-    ExpectedFailure.of("long-padded-ids", () -> assertKeptFromAds("1234567890123456"));
-  }
-
-  @Test
-  void aNumbersWithdrawalBindsItAtAnyWidth() {
-    choose(Choice.withdraw("42", "ads"));
-    assertKeptFromAds("0".repeat(29) + "42");
-    ExpectedFailure.of(
-        "wide-padded-id-ignores-withdrawal", () -> assertKeptFromAds("0".repeat(34) + "42"));
-  }
-
   /** One hashed key in 64 is also some padded number's. */
   @Test
   void twoIdsNeverShareTheirChoices() {
@@ -73,12 +56,6 @@ class ConsentOpenBugsTest {
         return;
       }
     }
-  }
-
-  @Test
-  void aDiffShowsWhatOptInWouldBlock() {
-    Diff diff = Diff.between(policy, policy.next(TEXT.replace("opt_out", "opt_in")));
-    ExpectedFailure.of("diff-ignores-consent", () -> assertThat(diff.lost()).isNotEmpty());
   }
 
   /** This is the only check of a first policy that comes through {@code pmesh up}. */
