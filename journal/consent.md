@@ -20,7 +20,7 @@ The first idea for more than eight members was to fold them in the zone, which k
 member comes with a *screening*, the purposes that she allowed when she was read, and a join intersects those. It costs one lookup for each purpose at each read, and 22 bytes in a label with two purposes.
 
 A row or record belongs to the member that its column or key names, and to no other. The alternative, to keep the writer's members too, loses a member's own swipe when the person whom she looked at withdraws,
-and all of a relayed batch for one withdrawal. The price: what code copies from one member into another's row follows the second. Owners approve each entry of `subjects` for that reason.
+and all of a relayed batch for one withdrawal. The price: what code copies from one member into another's row follows the second. Owners approve each entry of `subjects` for that reason. That price was a leak, and [the choice was undone](others-data.md).
 
 Reviews, diffs and replays judge plain labels. With consent they would have found that nothing may go to ads, and asked no owner. So only a policy *in force*, which has choices, judges consent.
 

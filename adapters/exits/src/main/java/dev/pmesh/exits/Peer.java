@@ -272,10 +272,9 @@ public final class Peer {
     if (by == null) {
       return label;
     }
-    return label.about(
-        by.equals(Consent.NONE)
-            ? Subjects.NOBODY
-            : Objects.requireNonNullElse(subjects, Subjects.UNKNOWN));
+    return by.equals(Consent.NONE)
+        ? gate.lastPolicy().consent().ofSource(name(), label)
+        : label.about(Objects.requireNonNullElse(subjects, Subjects.UNKNOWN));
   }
 
   private @Nullable Label ofPlain() {

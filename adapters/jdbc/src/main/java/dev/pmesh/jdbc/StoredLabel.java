@@ -5,6 +5,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.pmesh.jdbc.internal.store.Recent;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.syntax.LabelColumn;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -30,6 +31,9 @@ public record StoredLabel(Label label, boolean predates, boolean damaged) {
 
   /** The database puts this, an empty part, before the parts that a later write adds. */
   private static final String RISE = ",-,";
+
+  /** The part of a row that holds data of other members than its own. */
+  public static final String STRANGERS = encode(Label.PUBLIC.about(Subjects.STRANGERS));
 
   private static final int CACHE_BYTES = 1 << 20;
   private static final int ENTRY_BYTES = 200;
@@ -107,6 +111,10 @@ public record StoredLabel(Label label, boolean predates, boolean damaged) {
   }
 
   private static String encode(Label label) {
+    Label plain = label.withoutSubjects();
+    if (label.subjects().equals(Subjects.STRANGERS) && !plain.equals(Label.PUBLIC)) {
+      return encode(plain) + "," + STRANGERS;
+    }
     Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
     return label.parts().stream()
         .map(part -> base64.encodeToString(part.encode()))

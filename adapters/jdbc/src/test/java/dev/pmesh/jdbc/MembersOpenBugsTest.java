@@ -29,24 +29,28 @@ class MembersOpenBugsTest extends OnDatabase {
   }
 
   @Test
-  void aTotalThatGivesOneMembersValueAwayEndsWithHerWithdrawal() throws SQLException {
+  void twoTotalsThatDifferByOneMemberEndWithHerWithdrawal() throws SQLException {
     Connection ads = site.connection("ads");
     try (Scope zone = site.enter("ads")) {
       assertThat(
               Site.run(
-                  ads, "SELECT sum(CASE id WHEN 3 THEN ascii(name) * 100 ELSE 1 END) FROM members"))
-          .containsExactly("6711");
+                  ads,
+                  "SELECT sum(ascii(name)) - sum(ascii(name)) FILTER (WHERE id <> 3) FROM members"))
+          .containsExactly("67");
       site.mesh.withdraw(3, "ads");
-      ExpectedFailure.of("nine-member-total", () -> assertThat(adsMaySendTo("ads")).isFalse());
+      ExpectedFailure.of("totals-differ-by-one", () -> assertThat(adsMaySendTo("ads")).isFalse());
     }
   }
 
   @Test
-  void whatIsCopiedIntoAnotherMembersRowStaysHers() throws SQLException {
-    site.write("INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1");
+  void whatMergeCopiesIntoAnotherMembersRowStaysHers() throws SQLException {
+    site.write(
+        "MERGE INTO notes n USING (SELECT name FROM members WHERE id = 1) m ON n.id = 2"
+            + " WHEN NOT MATCHED THEN INSERT (id, body) VALUES (2, m.name)");
     site.mesh.withdraw(1, "ads");
     var read = site.ask("ads", "SELECT body FROM notes").rows();
-    ExpectedFailure.of("copy-follows-other-member", () -> assertThat(read).doesNotContain("Ann"));
+    ExpectedFailure.of(
+        "indirect-copy-follows-other-member", () -> assertThat(read).doesNotContain("Ann"));
   }
 
   @Test
@@ -55,18 +59,5 @@ class MembersOpenBugsTest extends OnDatabase {
     ExpectedFailure.of(
         "inserted-totals-unreadable",
         () -> assertThatCode(() -> site.ask("ads", "TABLE ads_picks")).doesNotThrowAnyException());
-  }
-
-  @Test
-  void aScannedRowGoesToASecondPurposeThatItsMemberAllows() throws SQLException {
-    site.mesh.apply(POLICY.replace("consent: {", "consent: {matchmaking: opt_out, "));
-    Connection ads = site.connection("ads");
-    try (Scope zone = site.enter("ads")) {
-      Site.run(ads, "SELECT name FROM members WHERE id = 1");
-      assertThat(adsMaySendTo("matcher")).isTrue();
-      Site.run(ads, "SELECT name FROM members WHERE name = 'Ann'");
-      ExpectedFailure.of(
-          "scan-blocks-second-purpose", () -> assertThat(adsMaySendTo("matcher")).isTrue());
-    }
   }
 }

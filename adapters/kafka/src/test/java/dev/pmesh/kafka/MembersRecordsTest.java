@@ -8,9 +8,11 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -128,11 +130,48 @@ class MembersRecordsTest extends KafkaScenario {
   }
 
   @Test
-  void aCarrierPassesTheOthersOfHerBatchOnToATopicOfAds() {
+  void herDataInHisRecordFollowsBothOfThem() {
     nameMembersBy("key");
+    var consent = mesh.enforcer("worker").consent();
+    Label unnamed = mesh.label("city");
+    Label nine = Label.joinAll(IntStream.rangeClosed(1, 9).mapToObj(consent::of).toList());
+    Map<String, Label> writers = new LinkedHashMap<>();
+    writers.put("hers", consent.of(7));
+    writers.put("hers beside input", consent.of(7).join(unnamed));
+    writers.put("nine members'", nine);
+    writers.put("nine members' beside input", nine.portable().join(unnamed));
+    writers.put("another's", consent.of(8).join(unnamed));
+    writers.put("input", unnamed);
+    writers.put("his", consent.of(2));
+    var out = producer("worker");
+    writers.forEach(
+        (what, label) -> {
+          try (Scope scope = zone("worker")) {
+            Zone.current().join(label, "profiles");
+            var unused = out.send(new ProducerRecord<>(events, "2", what));
+          }
+        });
+    out.flush();
     mesh.withdraw(7, "ads");
+
+    closing(consumer("ads", events).start(record -> seen.add(record.value())));
+    expect(seen, "another's", "input", "his");
+  }
+
+  @Test
+  void aBatchThatIsPassedOnUnderEachMemberOutlastsTheOthersWithdrawals() {
+    nameMembersBy("key");
     emitThirty();
-    String ads = broker.topic("ads", 1);
+    String relayed = broker.topic("t", 1);
+    relayInOneBatch(relayed);
+    until(() -> broker.readRaw(relayed).size() >= 30);
+    mesh.withdraw(7, "ads");
+
+    closing(consumer("ads", relayed).start(record -> seen.add(record.value())));
+    expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
+  }
+
+  private void relayInOneBatch(String to) {
     var out = producer("worker");
     closing(
         consumer("worker", events)
@@ -141,9 +180,18 @@ class MembersRecordsTest extends KafkaScenario {
                 Duration.ofHours(1),
                 batch -> {
                   for (var one : batch) {
-                    var unused = out.send(new ProducerRecord<>(ads, one.key(), one.value()));
+                    var unused = out.send(new ProducerRecord<>(to, one.key(), one.value()));
                   }
                 }));
+  }
+
+  @Test
+  void aCarrierPassesTheOthersOfHerBatchOnToATopicOfAds() {
+    nameMembersBy("key");
+    mesh.withdraw(7, "ads");
+    emitThirty();
+    String ads = broker.topic("ads", 1);
+    relayInOneBatch(ads);
 
     closing(consumer("ads", ads).start(record -> seen.add(record.value())));
     until(() -> seen.contains("29"));

@@ -222,6 +222,8 @@ final class GuardedCall<T> {
   private void raiseZone() {
     Label read = asker.label();
     if (reply.zone().label().covers(read)) {
+      // It may have held these members only as those whose rows it wrote.
+      reply.zone().join(Label.PUBLIC.about(read.subjects()), "the members of its rows");
       return;
     }
     // A trail names no members.

@@ -47,7 +47,10 @@ public record Scan(
   }
 
   /** A row matters only if its column equals the leader, a column of another scan, in some row. */
-  public record Tie(String column, int scan, String leader) {}
+  public record Tie(String column, int scan, String leader) {
+    /** In place of a scan: the new row that is made of this one, by INSERT or CREATE TABLE AS. */
+    public static final int WRITTEN = -1;
+  }
 
   public enum Clause {
     SELECT,

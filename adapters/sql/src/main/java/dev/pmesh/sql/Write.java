@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns those that are given values
  * @param values for each of them, the numbers of the parameters that are its values, and {@link
  *     #NO_PARAMETER} for any other value but NULL
+ * @param constants the values of those that are given only plain literals and parameters
  * @param changesKey whether a SET clause assigns a primary-key column
  * @param newKey the literal or parameter, with its casts, that SET gives each such column, or null
  *     if it computes one. Those that keep their value are left out, as are those to which an upsert
@@ -30,6 +31,7 @@ public record Write(
     String alias,
     List<String> columns,
     ImmutableListMultimap<String, Integer> values,
+    Map<String, List<Sql>> constants,
     boolean changesKey,
     @Nullable Map<String, Sql> newKey,
     OnConflict onConflict,

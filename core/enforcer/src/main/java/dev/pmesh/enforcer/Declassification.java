@@ -29,7 +29,7 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
     var consent = gate.lastPolicy().consent();
     if (consent.isUsed()) {
       // Unknown ones too, though no category is left.
-      lowered = lowered.about(consent.releasedBy(name, label.subjects()));
+      lowered = consent.releasedBy(name, label, lowered);
     }
     gate.tallies().flows().count(service(), gate.target(name), label, Outcome.DECLASSIFIED);
     return CompletableFuture.completedFuture(zone.lowered(label, lowered, "declassifier " + name));

@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.RefusedException.Reason;
 import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.enforcer.spi.Divisible;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * ignores a verdict.
  */
 public final class Gate {
+  public static final String MIXING_RULE =
+      "a member's row or record would hold other members' data";
+
   private final LoadingCache<String, Target> targets;
   private final Target self;
   private final Lease lease;
@@ -381,6 +385,17 @@ public final class Gate {
     flows.count(self.name(), target, label, Outcome.BLOCKED);
     return denials.block(
         label, self.name(), target.name(), rule, version(), zone.id(), zone.trail());
+  }
+
+  /**
+   * Call before one member's data is stored under another. It blocks that for work which can be
+   * done again member by member.
+   */
+  @CheckReturnValue
+  public @Nullable Denial tryMix(Zone zone, Label label, Target store) {
+    return zone.owner() instanceof Divisible batch && batch.divide()
+        ? reject(zone, label, store, MIXING_RULE)
+        : null;
   }
 
   /** Refuses a transfer for a cause that the adapter found, and counts that. */

@@ -175,7 +175,7 @@ public final class Consent {
 
   /** A source's label as nobody's data, if the policy says so of that name. */
   public Label ofSource(String name, Label source) {
-    return subject(name).filter(NONE::equals).isPresent() ? source.about(Subjects.NOBODY) : source;
+    return subject(name).filter(NONE::equals).isPresent() ? source.with(Subjects.NOBODY) : source;
   }
 
   /**
@@ -183,18 +183,25 @@ public final class Consent {
    * #ofSource}.
    */
   public Label ofUnknownMembers(String name, Label held) {
-    return isUsed() ? ofSource(name, held.about(Subjects.UNKNOWN)) : held;
+    return isUsed() ? ofSource(name, held.with(held.subjects().join(Subjects.UNKNOWN))) : held;
   }
 
-  /** The subjects of what a declassifier releases. */
-  public Subjects releasedBy(String declassifier, Subjects before) {
-    return rules.subjects().find(declassifier).filter(it -> it.by().equals(AGGREGATES)).isPresent()
-        ? aggregate(before)
-        : before;
+  /** What a declassifier releases of a label, with its members. */
+  public Label releasedBy(String declassifier, Label before, Label lowered) {
+    boolean sums =
+        rules.subjects().find(declassifier).filter(it -> it.by().equals(AGGREGATES)).isPresent();
+    return lowered.with(sums ? aggregate(before.subjects()) : before.subjects());
+  }
+
+  /** A label as an aggregate, if the policy says so of that name. */
+  public Label ofAggregates(String name, Label parts) {
+    return subject(name).filter(AGGREGATES::equals).isPresent()
+        ? parts.with(aggregate(parts.subjects()))
+        : parts;
   }
 
   /** Those of a total over these. It outlasts no withdrawal that is known by now. */
-  public Subjects aggregate(Subjects parts) {
+  Subjects aggregate(Subjects parts) {
     if (parts.roster == null) {
       return parts.asAggregate();
     }
@@ -205,7 +212,7 @@ public final class Consent {
   /** Joins a source's label to that of data from there. If the data has subjects, they stand. */
   public static Label covering(Label source, Label data) {
     Label both = data.join(source);
-    return data.subjects == null ? both : both.about(data.subjects);
+    return data.subjects == null ? both : both.with(data.subjects);
   }
 
   /** One member, whose data is read now. */
@@ -218,8 +225,12 @@ public final class Consent {
     return Ids.SURE.takes(id) ? of(Members.key(id)) : Subjects.UNKNOWN;
   }
 
-  /** The same members, as read now. A crowd cannot be asked again, and stays as it is. */
-  public Subjects again(Subjects stored) {
+  /** The same label, as read now. A crowd cannot be asked again, and stays as it is. */
+  public Label again(Label stored) {
+    return stored.with(again(stored.subjects()));
+  }
+
+  Subjects again(Subjects stored) {
     return stored.crowd || stored.named == null || stored.isNobody()
         ? stored
         : screened(stored.named);

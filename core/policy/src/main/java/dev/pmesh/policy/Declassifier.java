@@ -38,6 +38,6 @@ public final class Declassifier {
     categories.andNot(remove);
     categories.or(add);
     Label lowered = new Label(categories.toLongArray(), label.declared);
-    return label.subjects == null ? lowered : lowered.about(label.subjects);
+    return label.subjects == null ? lowered : lowered.with(label.subjects);
   }
 }

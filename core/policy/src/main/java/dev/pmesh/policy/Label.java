@@ -63,14 +63,27 @@ public final class Label {
     return limit == 0 ? Subjects.NOBODY : Subjects.UNKNOWN;
   }
 
-  /** The same with other subjects. That can lower it, so it takes the policy's word. */
-  public Label about(Subjects others) {
+  /**
+   * The same, with these in place of unknown members and of aggregates. That takes the policy's
+   * word. The other members whose data it has stay.
+   */
+  public Label about(Subjects owners) {
+    return with(subjects == null ? owners : owners.join(subjects.besides(owners)));
+  }
+
+  /** The one way to drop a member. */
+  Label with(Subjects others) {
     return others.equals(subjects()) ? this : new Label(categories, occupied, declared, others);
   }
 
-  /** A label that covers this one and says nothing of its members. There are few such labels. */
+  /** For a check of categories and purposes alone. Never give data this label. */
+  public Label apartFromConsent() {
+    return with(Subjects.NOBODY);
+  }
+
+  /** What a store keeps of it, if its items say whose they are. No consent admits it either. */
   public Label anonymous() {
-    return subjects == null ? this : about(Subjects.UNKNOWN);
+    return subjects == null || subjects.equals(Subjects.STRANGERS) ? this : with(Subjects.UNKNOWN);
   }
 
   /**
@@ -78,14 +91,14 @@ public final class Label {
    * so is no aggregate.
    */
   public Label singledOut() {
-    return subjects != null && subjects.crowd ? anonymous() : this;
+    return subjects != null && subjects.crowd ? with(subjects.join(Subjects.UNKNOWN)) : this;
   }
 
   /**
    * The label that its {@linkplain #encode bytes} give, in which over eight members are a batch.
    */
   public Label portable() {
-    return subjects == null || subjects.roster == null ? this : about(subjects.portable());
+    return subjects == null || subjects.roster == null ? this : with(subjects.portable());
   }
 
   /** Only its categories and purposes, for counts and records. It need not cover this label. */
@@ -189,8 +202,8 @@ public final class Label {
       parts.add(new Label(Bits.NONE, declared));
     }
     if (subjects != null) {
-      parts.replaceAll(part -> part.about(Subjects.NOBODY));
-      parts.add(PUBLIC.about(subjects));
+      parts.replaceAll(part -> part.with(Subjects.NOBODY));
+      parts.add(PUBLIC.with(subjects));
     }
     return parts.isEmpty() ? List.of(PUBLIC) : parts;
   }

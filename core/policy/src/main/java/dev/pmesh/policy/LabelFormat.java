@@ -15,6 +15,12 @@ final class LabelFormat {
   /** The whole of that byte if there were too many to name. */
   static final int TOO_MANY = 0x20;
 
+  /**
+   * The screening of members whom none admits, and who are more than unknown. A reader from before
+   * these takes it for the tag of a purpose that it lacks.
+   */
+  static final int NO_PURPOSE = 0;
+
   static final int MAX_CATEGORIES = 1 << 16;
   static final int MAX_PURPOSES = 1 << 12;
   static final int MAX_PURPOSE_DEPTH = 16;

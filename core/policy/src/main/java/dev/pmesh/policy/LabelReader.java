@@ -25,7 +25,7 @@ final class LabelReader {
     Label label =
         categories.length == 0 && declared == null ? Label.PUBLIC : new Label(categories, declared);
     if ((header & LabelFormat.HAS_SUBJECTS) != 0) {
-      label = label.about(subjects());
+      label = label.with(subjects());
       require(label.subjects != null, "its subjects should be left out");
     }
     require(at == end, "bytes follow its end");
@@ -51,10 +51,21 @@ final class LabelReader {
     boolean crowd = (first & LabelFormat.CROWD) != 0;
     if (screened.length == 0) {
       require(!crowd, "its crowd has no screening");
+      if (named == null) {
+        return Subjects.UNKNOWN;
+      }
       return first == 0 ? Subjects.NOBODY : Subjects.of(named, false, screened, 0);
     }
     require(first != 0, "it has a screening of nobody");
-    return Subjects.of(named, crowd, screened, fixed(Integer.BYTES));
+    long since = fixed(Integer.BYTES);
+    if (screened.length == 1 && screened[0] == LabelFormat.NO_PURPOSE) {
+      if (named == null && (int) since == Subjects.STRANGERS.sinceSeconds) {
+        return Subjects.STRANGERS;
+      } else if (since == 0 && (named == null || (crowd && named.length > 0))) {
+        return Subjects.of(named, true, new int[0], 0);
+      }
+    }
+    return Subjects.of(named, crowd, screened, since);
   }
 
   private long fixed(int bytes) {

@@ -50,11 +50,11 @@ final class LabelWriter {
     return 1
         + named * Long.BYTES
         + MAX_NUMBER_BYTES
-        + (subjects.screened.length + 1) * Integer.BYTES;
+        + (subjects.screened.length + 2) * Integer.BYTES;
   }
 
   private void subjects(Subjects subjects) {
-    if (subjects.named == null) {
+    if (subjects.named == null || subjects.isUnknown()) {
       number(LabelFormat.TOO_MANY);
     } else {
       number(subjects.named.length | (subjects.crowd ? LabelFormat.CROWD : 0));
@@ -62,11 +62,15 @@ final class LabelWriter {
         fixed(member, Long.BYTES);
       }
     }
-    number(subjects.screened.length);
-    for (int tag : subjects.screened) {
+    int[] tags =
+        subjects.isUnscreened() && subjects.hasMembers()
+            ? new int[] {LabelFormat.NO_PURPOSE}
+            : subjects.screened;
+    number(tags.length);
+    for (int tag : tags) {
       fixed(tag, Integer.BYTES);
     }
-    if (subjects.screened.length > 0) {
+    if (tags.length > 0) {
       fixed(subjects.sinceSeconds, Integer.BYTES);
     }
   }

@@ -2,6 +2,7 @@ package dev.pmesh.policy;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A crowd is a <i>batch</i>, which any new choice ends, since it may hold one member's own data.
  * Only a traced total or the policy's word makes it an <i>aggregate</i>, which no withdrawal
  * recalls.
+ *
+ * <p>Input that nobody has named a member for is {@link #UNKNOWN}, and becomes the member's under
+ * whom it is stored. So a join with it keeps the other names, or else is {@link #MIXED}.
  */
 public final class Subjects {
   static final int MAX_NAMED = 8;
@@ -23,8 +27,17 @@ public final class Subjects {
   /** No member's data, such as a list of cities. */
   public static final Subjects NOBODY = new Subjects(new long[0], null, false, new int[0], 0);
 
-  /** Anybody's. No purpose that needs consent admits it. */
-  public static final Subjects UNKNOWN = new Subjects(null, null, true, new int[0], 0);
+  /** Not yet known to be any member's. No purpose that needs consent admits it, or the next two. */
+  public static final Subjects UNKNOWN = new Subjects(new long[0], null, true, new int[0], 0);
+
+  /** Of members whose names are lost. */
+  public static final Subjects MIXED = new Subjects(null, null, true, new int[0], 0);
+
+  /**
+   * Only in a store's own labels: an item holds data of other members than its own. It covers all
+   * others, and no zone has it.
+   */
+  public static final Subjects STRANGERS = new Subjects(null, null, true, new int[0], -1);
 
   /** In order. Null if they are over {@link #MAX_NAMED}. */
   final long @Nullable [] named;
@@ -70,10 +83,7 @@ public final class Subjects {
       boolean crowd,
       int[] screened,
       long sinceSeconds) {
-    if (screened.length == 0) {
-      return crowd ? UNKNOWN : new Subjects(named, roster, false, screened, 0);
-    }
-    return new Subjects(named, roster, crowd, screened, sinceSeconds);
+    return new Subjects(named, roster, crowd, screened, screened.length == 0 ? 0 : sinceSeconds);
   }
 
   /** Whether its bytes are a screened crowd and name nobody. */
@@ -93,12 +103,37 @@ public final class Subjects {
 
   /** The same, with a crowd taken for a batch. */
   public Subjects asBatch() {
-    return crowd && !isBatch() ? of(null, true, screened, sinceSeconds) : this;
+    return crowd && !isBatch() && !isUnknown() ? of(null, true, screened, sinceSeconds) : this;
   }
 
   /** The same, with a batch taken for an aggregate. That lowers them. */
   public Subjects asAggregate() {
     return isBatch() ? of(new long[0], true, screened, sinceSeconds) : this;
+  }
+
+  /**
+   * Those whose own data would go into an item that is stored under other members. Input of unknown
+   * members becomes theirs, and an aggregate is no one member's.
+   */
+  public Subjects besides(Subjects owners) {
+    if (named == null) {
+      return roster == null ? this : of(null, roster, false, screened, sinceSeconds);
+    }
+    long[] rest = named;
+    if (owners.named != null && owners.named.length > 0 && named.length > 0) {
+      rest = Arrays.stream(named).filter(member -> !owners.names(member)).toArray();
+    }
+    return rest.length == 0 ? NOBODY : of(rest, false, screened, sinceSeconds);
+  }
+
+  /** The key of the member, if they name exactly one. */
+  public OptionalLong only() {
+    return named != null && named.length == 1 ? OptionalLong.of(named[0]) : OptionalLong.empty();
+  }
+
+  /** Whether some of it is known to be a member's own data. */
+  public boolean hasMembers() {
+    return named == null || named.length > 0;
   }
 
   /** What a label's bytes can say of them: a roster becomes a batch. */
@@ -121,6 +156,11 @@ public final class Subjects {
   }
 
   boolean isUnknown() {
+    return isUnscreened() && !hasMembers();
+  }
+
+  /** Whether no purpose that needs consent admits them, whatever anybody chooses. */
+  public boolean isUnscreened() {
     return crowd && screened.length == 0;
   }
 
@@ -168,7 +208,7 @@ public final class Subjects {
 
   /** Whether joining the other changes nothing. */
   public boolean covers(Subjects other) {
-    if (other.isNobody() || isUnknown()) {
+    if (other.isNobody()) {
       return true;
     }
     if (isBatch() && other.roster != null) {
@@ -224,6 +264,9 @@ public final class Subjects {
   public String toString() {
     if (isUnknown()) {
       return "unknown members";
+    }
+    if (isUnscreened() && isBatch()) {
+      return "members whose names are lost";
     }
     int count = named != null ? named.length : roster != null ? roster.size : 0;
     return crowd && count == 0 ? "a crowd" : count + " named" + (crowd ? " and a crowd" : "");

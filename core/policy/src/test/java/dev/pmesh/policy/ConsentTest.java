@@ -140,7 +140,7 @@ class ConsentTest {
     assertThat(reaches("ads", batch)).isFalse();
     assertThat(reaches("ads", batch.join(of(4)))).isFalse();
     assertThat(reaches("feed", batch)).isTrue();
-    Label before = batch.about(batch.subjects().asAggregate());
+    Label before = batch.with(batch.subjects().asAggregate());
     assertThat(reaches("ads", before.join(of(4)))).isTrue();
     assertThat(reaches("ads", of(nine))).isFalse();
     assertThat(reaches("ads", before.join(of(3)))).isFalse();
@@ -162,7 +162,12 @@ class ConsentTest {
       assertThat(a.join(b)).isEqualTo(b.join(a)).hasSameHashCodeAs(b.join(a));
       assertThat(a.join(b).join(c)).isEqualTo(a.join(b.join(c)));
       assertThat(a.covers(b)).isEqualTo(a.join(b).equals(a));
-      assertThat(a.join(b).covers(b) && a.anonymous().covers(a)).isTrue();
+      assertThat(a.join(b).covers(b)).isTrue();
+      assertThat(a.about(b.subjects()).subjects().covers(a.subjects().besides(b.subjects())))
+          .as("no other member is dropped")
+          .isTrue();
+      assertThat(a.join(b).subjects().hasMembers())
+          .isEqualTo(a.subjects().hasMembers() || b.subjects().hasMembers());
       assertThat(Label.joinAll(a.parts())).isEqualTo(a);
       byte[] bytes = a.encode();
       assertThat(Label.decode(bytes)).isEqualTo(a);
@@ -182,9 +187,12 @@ class ConsentTest {
         List.of(Label.PUBLIC, profile, policy.label(List.of("faith"), List.of("product")))
             .get(random.nextInt(3));
     long[] named = random.longs(random.nextInt(7), -3, 9).distinct().sorted().toArray();
-    int[] tags = random.ints(random.nextInt(6), -1, 2).distinct().sorted().toArray();
-    return switch (random.nextInt(8)) {
+    int[] tags =
+        random.ints(random.nextInt(6), -1, 3).filter(tag -> tag != 0).distinct().sorted().toArray();
+    return switch (random.nextInt(12)) {
       case 0 -> label;
+      case 2 -> label.about(Subjects.MIXED);
+      case 3 -> label.about(Subjects.STRANGERS);
       case 1 -> label.about(Subjects.NOBODY);
       default ->
           label.about(

@@ -50,7 +50,7 @@ class ManyMembersTest {
             List.of(
                 all,
                 Label.decode(all.encode()),
-                all.about(policy.consent().aggregate(all.subjects()))))
+                all.with(policy.consent().aggregate(all.subjects()))))
         .noneMatch(this::passes);
     choose(Choice.Action.GRANT, count - 1);
     assertThat(passes(all)).isTrue();

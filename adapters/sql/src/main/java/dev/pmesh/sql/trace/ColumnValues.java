@@ -1,17 +1,29 @@
 package dev.pmesh.sql.trace;
 
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Maps;
+import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.Write;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers {@link Write#values}. */
 final class ColumnValues {
   private final Tokens tokens;
   private final ImmutableListMultimap.Builder<String, Integer> values =
       ImmutableListMultimap.builder();
+
+  private final Map<String, List<Sql>> constants = new HashMap<>();
+  private final Set<String> computed = new HashSet<>();
 
   ColumnValues(Tokens tokens) {
     this.tokens = tokens;
@@ -31,6 +43,40 @@ final class ColumnValues {
     } else if (!(alone && tokens.is(at, "null")) && !proposed) {
       addUnknown(column);
     }
+    if (!(alone && tokens.is(at, "null")) && !proposed) {
+      addConstant(column, expression);
+    }
+  }
+
+  /** Takes in an expression for {@link #constants} alone. Null stands for any. */
+  void addConstant(String column, @Nullable Span expression) {
+    Sql constant = expression == null ? null : constant(expression);
+    if (constant == null) {
+      computed.add(column);
+    } else {
+      constants.computeIfAbsent(column, first -> new ArrayList<>()).add(constant);
+    }
+  }
+
+  private @Nullable Sql constant(Span expression) {
+    Span value = withoutCast(expression);
+    Token token = tokens.get(value.from());
+    if (value.from() + 1 != value.to()) {
+      return null;
+    } else if (token.type() == Token.Type.PARAMETER) {
+      return Sql.of("?", Integer.parseInt(token.text()));
+    } else if (!value.equals(expression)) {
+      return null;
+    } else if (token.type() == Token.Type.NUMBER) {
+      return token.text().startsWith("0") && token.text().length() > 1
+          ? null
+          : Sql.of(token.text());
+    }
+    return token.isText() && !token.text().contains("'") ? Sql.of("'" + token.text() + "'") : null;
+  }
+
+  Map<String, List<Sql>> constants() {
+    return Map.copyOf(Maps.filterKeys(constants, column -> !computed.contains(column)));
   }
 
   void addUnknown(String column) {

@@ -124,6 +124,9 @@ record InsertedRows(
           columns, null, !rows.isEmpty(), computed.of(rows), single, chosen, null);
     }
     columns.forEach(values::addUnknown);
+    if (!isPlainSelect(parsed.query())) {
+      columns.forEach(column -> values.addConstant(column, null));
+    }
     if (isPlainSelect(parsed.query()) && parsed.selectListEnd() > 0) {
       // Not through a subquery, where literals would become text before they meet their columns.
       template.append(parsed.selectListEnd() - 1, InsertedRows::printValues);
@@ -163,6 +166,20 @@ record InsertedRows(
     }
   }
 
+  /** Notes what the SELECT gives each column. */
+  void noteSelected(Queries queries, Target target, ColumnValues values) {
+    if (select != null) {
+      queries.trace.ranges.copy(select, columns, queries.outline.template().tokens());
+      for (int i = 0; i < columns.size(); i++) {
+        SqlNode value = select.expression(i);
+        KeyValues reader =
+            queries.trace.ranges.reader(queries.outline, target.column(columns.get(i)));
+        values.addConstant(
+            columns.get(i), value == null || reader == null ? null : reader.span(value));
+      }
+    }
+  }
+
   /** Whether a reader could ask for a row of these columns by its key, or the start of that. */
   private static boolean givesKey(Relation table, List<String> columns) {
     List<String> key = table.primaryKey();
@@ -197,7 +214,7 @@ record InsertedRows(
     return false;
   }
 
-  private static boolean isPlainSelect(SqlNode query) {
+  static boolean isPlainSelect(SqlNode query) {
     SqlNode body = query instanceof SqlOrderBy ordered ? ordered.query : query;
     return (body instanceof SqlWith with ? with.body : body) instanceof SqlSelect;
   }

@@ -21,6 +21,7 @@ import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.syntax.Outline;
+import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.TypeName;
 import dev.pmesh.sql.trace.Field.Origin;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,7 @@ final class KeyRanges {
   /** Integers that USING has merged with one of another size, in whose type values may be read. */
   private final Set<Origin> merged = new HashSet<>();
 
+  private final ListMultimap<TableUse, Scan.Tie> copies = ArrayListMultimap.create();
   private boolean targetRewritten;
 
   /** From here on the written table's columns hold new values, of which its limits say nothing. */
@@ -177,8 +180,21 @@ final class KeyRanges {
     return bounds.isEmpty() ? null : new KeyRange(bounds, parameters);
   }
 
+  /** Notes which of a new row's columns a SELECT takes as they are. A window mixes rows. */
+  void copy(Select select, List<String> columns, Tokens tokens) {
+    if (IntStream.range(0, tokens.size()).noneMatch(at -> tokens.is(at, ")", "over"))) {
+      for (int i = 0; i < columns.size(); i++) {
+        Origin source = select.origin(i);
+        if (source != null) {
+          copies.put(
+              source.use(), new Scan.Tie(source.column().name(), Scan.Tie.WRITTEN, columns.get(i)));
+        }
+      }
+    }
+  }
+
   ListMultimap<TableUse, Scan.Tie> ties() {
-    ListMultimap<TableUse, Scan.Tie> ties = ArrayListMultimap.create();
+    ListMultimap<TableUse, Scan.Tie> ties = ArrayListMultimap.create(copies);
     follows.forEach(
         (leader, own) ->
             ties.put(

@@ -2,6 +2,7 @@ package dev.pmesh.sql.trace;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ListMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Catalog;
@@ -132,7 +133,9 @@ public final class Statements {
     return kind;
   }
 
-  private void query(Span span) {
+  /** Gives whether it is one SELECT. */
+  @CanIgnoreReturnValue
+  private boolean query(Span span) {
     Outline.Parsed parsed = outline.parse("", span, "");
     outputs = queries.bind(parsed.query(), Scope.empty());
     boolean plainRows =
@@ -160,6 +163,7 @@ public final class Statements {
         && tokens.is(span.from(), "select")) {
       trace.uses.get(0).filterIn(template, condition(new Span(parsed.selectListEnd(), span.to())));
     }
+    return InsertedRows.isPlainSelect(parsed.query());
   }
 
   /** The condition of WHERE among the clauses from FROM on, or else the empty place for one. */
@@ -186,8 +190,11 @@ public final class Statements {
       throw refused(end - 3, end);
     }
     printed = new Span(as + 1, tokens.is(end - 2, "with", "data") ? end - 2 : end);
-    query(printed);
+    boolean plain = query(printed);
     List<String> columns = Queries.renamed(outputs, as > at ? tokens.names(at) : List.of());
+    if (plain) {
+      trace.ranges.copy(Objects.requireNonNull(queries.lastSelect), columns, tokens);
+    }
     created =
         Relation.table(
             name.size() == 2 ? name.get(0) : Relation.DEFAULT_SCHEMA,

@@ -116,6 +116,7 @@ final class Writes {
             use.alias,
             List.copyOf(written),
             values.all(),
+            values.constants(),
             changesKey,
             computesKey ? null : Map.copyOf(newKey),
             OnConflict.FAIL,
@@ -135,6 +136,7 @@ final class Writes {
     queries.trace.changes.add(new Change(target.table(), Kind.INSERT, rows.columns()));
     TableUse inserted = new TableUse(-1, target.table(), target.alias(), false);
     rows.limitKeys(queries, target, inserted);
+    rows.noteSelected(queries, target, values);
     Scope scope = outer;
     if (conflict < last) {
       // ON CONFLICT and RETURNING both read the table.
@@ -166,6 +168,7 @@ final class Writes {
             Sql.quote(target.alias()),
             List.copyOf(written),
             values.all(),
+            values.constants(),
             changesKey,
             computesKey ? null : Map.copyOf(newKey),
             onConflict,

@@ -57,7 +57,7 @@ final class Touches {
     return all;
   }
 
-  /** A record is its actor's alone. A request may also have read of its target. */
+  /** A request, and so its record, may also have read of its target. */
   Map<String, Members> members(Set<String> references) {
     return find(
         references,
@@ -65,7 +65,8 @@ final class Touches {
             cause.batch().isEmpty()
                 ? new Members(List.of(cause.actor(), cause.target()), false)
                 : new Members(cause.batch(), cause.batch().size() > 1),
-        (record, event) -> new Members(List.of(event.cause().actor()), false));
+        (record, event) ->
+            new Members(List.of(event.cause().actor(), event.cause().target()), false));
   }
 
   private <T> Map<String, T> find(

@@ -9,7 +9,6 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Subjects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -122,7 +121,7 @@ final class Intake implements AutoCloseable {
 
   /** Each member's consent is checked with her own data, and not with what came before it. */
   private static Label kindOf(Label label) {
-    return label.about(Subjects.NOBODY);
+    return label.apartFromConsent();
   }
 
   private void recall() {

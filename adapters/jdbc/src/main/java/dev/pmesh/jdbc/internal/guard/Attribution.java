@@ -5,20 +5,34 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Scan;
+import dev.pmesh.sql.Scan.Clause;
+import dev.pmesh.sql.Write;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Whose rows a statement has to do with, in the tables that the policy lists under {@code
  * subjects}.
  *
- * @param others for the tables that are not among the known ones
+ * @param unnamed by table, what it gains from data that no row's column speaks for
+ * @param others for the tables that are in neither map
+ * @param echo whether its result says only what became of the writer's own values
  */
-record Attribution(Map<Table, Subjects> known, Subjects others) {
+record Attribution(
+    Map<Table, Subjects> known, Map<Table, Subjects> unnamed, Subjects others, boolean echo) {
   static final Attribution UNKNOWN = new Attribution(Map.of(), Subjects.UNKNOWN);
   static final Attribution NOBODY = new Attribution(Map.of(), Subjects.NOBODY);
+
+  private static final Set<Clause> SHOWS =
+      Set.of(Clause.SELECT, Clause.WINDOW, Clause.SET, Clause.RETURNING);
+
+  Attribution(Map<Table, Subjects> known, Subjects others) {
+    this(known, Map.of(), others, false);
+  }
 
   /** As far as the statement's own values tell, for one run or for a batch. */
   static Attribution pinned(Policy policy, Plan plan, List<Parameters> entries)
@@ -31,7 +45,9 @@ record Attribution(Map<Table, Subjects> known, Subjects others) {
         Whose whose = sources.whose().get(input.table());
         if (whose != null && input.probed()) {
           known.merge(
-              input.table(), Whose.subjects(policy, whose.pinned(scan, entry)), Subjects::join);
+              input.table(),
+              Whose.subjects(policy, whose.pinned(scan, entry), unnamed(plan, scan)),
+              Subjects::join);
         }
       }
       if (plan instanceof WritePlan write && plan.analysis().kind() == Kind.INSERT) {
@@ -39,16 +55,61 @@ record Attribution(Map<Table, Subjects> known, Subjects others) {
         if (whose != null) {
           known.merge(
               write.table(),
-              Whose.subjects(policy, whose.inserted(write.write(), entry)),
+              Whose.subjects(policy, whose.inserted(write.write(), entry), Subjects.UNKNOWN),
               Subjects::join);
         }
       }
     }
     sources.impersonal().forEach(table -> known.put(table, Subjects.NOBODY));
-    return new Attribution(known, Subjects.UNKNOWN);
+    return of(plan, known, Set.of());
+  }
+
+  /**
+   * With these members.
+   *
+   * @param sifted the scans whose rows with {@link Strangers}' data are left out, or say so
+   */
+  static Attribution of(Plan plan, Map<Table, Subjects> known, Set<Integer> sifted) {
+    Map<Table, Subjects> unnamed = new HashMap<>();
+    for (Scan scan : plan.analysis().scans()) {
+      unnamed.merge(
+          plan.footprint().inputs().get(scan.index()).table(),
+          sifted.contains(scan.index()) ? Subjects.NOBODY : unnamed(plan, scan),
+          Subjects::join);
+    }
+    boolean echo =
+        plan instanceof WritePlan write
+            && (!write.write().returning() || (write.isRowLocal() && onlyInserts(plan)));
+    return new Attribution(known, unnamed, Subjects.UNKNOWN, echo);
+  }
+
+  /**
+   * Those of a scan's rows, if nothing names them. A count or a total takes no member's value along
+   * into the rows that its reader goes on to write.
+   */
+  static Subjects unnamed(Plan plan, Scan scan) {
+    boolean shows =
+        scan.target()
+            ? !onlyInserts(plan) && isUsedIn(scan, Set.of(Clause.RETURNING))
+            : scan.place() != Scan.Place.SUMMED && isUsedIn(scan, SHOWS);
+    return shows ? Subjects.MIXED : Subjects.UNKNOWN;
+  }
+
+  private static boolean isUsedIn(Scan scan, Set<Clause> clauses) {
+    return scan.uses().values().stream().anyMatch(uses -> !Collections.disjoint(uses, clauses));
+  }
+
+  private static boolean onlyInserts(Plan plan) {
+    return plan instanceof WritePlan write
+        && plan.analysis().kind() == Kind.INSERT
+        && write.write().onConflict() != Write.OnConflict.DO_UPDATE;
   }
 
   Subjects of(Table table) {
     return known.getOrDefault(table, others);
+  }
+
+  Subjects ofUnnamed(Table table) {
+    return unnamed.getOrDefault(table, others);
   }
 }

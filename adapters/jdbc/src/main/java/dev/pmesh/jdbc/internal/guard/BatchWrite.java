@@ -47,6 +47,11 @@ final class BatchWrite {
   }
 
   long[] run(List<Parameters> entries) throws SQLException {
+    for (Parameters entry : entries) {
+      if (writes.strangers(entry).arePossible()) {
+        return transaction.atomically(() -> eachUnderItsLabel(entries));
+      }
+    }
     if (transaction.isAbsent() && committedAsOne(entries)) {
       return ones(entries);
     }
@@ -64,6 +69,15 @@ final class BatchWrite {
           }
           return Longs.concat(counts.toArray(long[][]::new));
         });
+  }
+
+  private long[] eachUnderItsLabel(List<Parameters> entries) throws SQLException {
+    long[] counts = new long[entries.size()];
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = writes.run(entries.get(i)).count();
+      runner.release();
+    }
+    return counts;
   }
 
   /** Writes one row for each entry in one statement, and commits. If false, nothing has changed. */

@@ -54,12 +54,22 @@ final class Clearance {
     if (zone != joined) {
       List<Input> inputs = footprint.inputs();
       for (int i = 0; i < inputs.size(); i++) {
-        zone.join(labels[i], inputs.get(i).table().name());
+        join(zone, labels[i], inputs.get(i).table().name());
       }
-      zone.join(label, footprint.origin());
+      join(zone, label, footprint.origin());
       joined = zone;
     }
     return this;
+  }
+
+  /** A count of the rows that a zone wrote gives it none of their members' values to copy. */
+  private void join(Zone zone, Label gained, String origin) {
+    if (attribution.echo() && gained.subjects().hasMembers()) {
+      zone.join(gained.apartFromConsent(), origin);
+      zone.joinHeld(gained, origin);
+    } else {
+      zone.join(gained, origin);
+    }
   }
 
   /** Delivers unless that would be turned down, which takes a wait for the audit. */

@@ -110,7 +110,7 @@ final class Conflicts {
     if ((advisory || !held.isEmpty())
         && !session.isOnStandby()
         && !session.transaction().isUntouched()) {
-      Label label = session.readers().gate().zone().label();
+      Label label = session.readers().gate().zone().label().anonymous();
       // A conflict carries the high-water label too, which a write raises to all that it reads.
       Table written = plan instanceof WritePlan write ? write.table() : null;
       raise(

@@ -98,7 +98,8 @@ final class Decision {
         return label;
       }
       Label learnt = author.zone().learnt();
-      return label.covers(learnt) && learnt.join(covered).join(given).covers(label)
+      return label.covers(learnt)
+              && learnt.join(covered).join(given).covers(label.apartFromConsent())
           ? learnt.join(author.label())
           : label;
     }

@@ -79,15 +79,25 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
 
     /** An input's label, with the members that the policy and the statement give it. */
     Label about(Table table, Attribution attribution, Label stored) {
+      Subjects kept = kept(table, attribution, stored.subjects());
+      Subjects all = whose.containsKey(table) ? attribution.of(table).join(kept) : kept;
+      return all.equals(stored.subjects()) ? stored : stored.apartFromConsent().about(all);
+    }
+
+    /** The members of an input's stored label, beyond those that its rows' column names. */
+    Subjects kept(Table table, Attribution attribution, Subjects stored) {
       if (impersonal.contains(table)) {
-        return stored.about(Subjects.NOBODY);
+        return Subjects.NOBODY;
       } else if (whose.containsKey(table)) {
-        return stored.about(attribution.of(table));
+        return stored.equals(Subjects.STRANGERS) ? attribution.ofUnnamed(table) : Subjects.NOBODY;
       } else if (unnamed.contains(table)) {
-        return stored.about(attribution.others());
+        return attribution.ofUnnamed(table);
+      } else if (aggregates.contains(table)) {
+        return stored.asAggregate();
       }
-      Subjects own = stored.subjects();
-      return stored.about(aggregates.contains(table) ? own.asAggregate() : own.asBatch());
+      return stored.isUnscreened()
+          ? Subjects.UNKNOWN.join(attribution.ofUnnamed(table))
+          : stored.asBatch();
     }
   }
 

@@ -239,7 +239,9 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
 
   /** What a move learns from the rows that it meets. */
   private Label ofOwnRows(Policy policy, RowLabels rows) throws SQLException {
-    return plan.table().source(policy, readBeforeWriting()).join(rows.get(plan.target()).label());
+    return plan.table()
+        .source(policy, readBeforeWriting())
+        .join(Strangers.unmarked(rows.get(plan.target()).label()));
   }
 
   private List<String> readBeforeWriting() {
@@ -265,7 +267,8 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     Label grounds = sources.views();
     for (int i = 0; i < plan.footprint().inputs().size(); i++) {
       if (i != plan.target()) {
-        grounds = grounds.join(sources.fixed().get(i)).join(rows.get(i).label());
+        grounds =
+            grounds.join(sources.fixed().get(i)).join(Strangers.unmarked(rows.get(i).label()));
       }
     }
     return grounds;

@@ -101,7 +101,7 @@ final class RowMembers {
     List<Long> named = groups == null ? ofRow() : groups.singledOut();
     return admitsUnnamed != null || named == null
         ? now.subjects().asBatch()
-        : Whose.subjects(policy, named);
+        : Whose.subjects(policy, named, Subjects.MIXED);
   }
 
   /** Whose own data is in the row that last passed {@link #consent}. */

@@ -16,14 +16,20 @@ import org.jspecify.annotations.Nullable;
  * below an even number of which a member is admitted. The server finds that by a binary search.
  *
  * @param filtered by scan, where the others are left out
+ * @param sifted the scans that leave out the rows with {@link Strangers}' data
  * @param shown by scan, the members that each row names in its last columns
  * @param exact false if all ways to write a number are admitted alike
+ * @param sparing if it marks all rows that it updates but one member's, their column
  */
-record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boolean exact) {
+record ScreenedForm(
+    Map<Integer, Whose> filtered,
+    Map<Integer, Whose> sifted,
+    Map<Integer, Whose> shown,
+    boolean exact,
+    @Nullable Whose sparing) {
 
   Plan of(Plan plan) {
-    Analysis plain = plan.analysis();
-    Analysis analysis = plain.through(rewrite -> new Screened(this, plain, rewrite));
+    Analysis analysis = plan.analysis().through(rewrite -> new Screened(this, plan, rewrite));
     Footprint old = plan.footprint();
     List<Input> inputs = new ArrayList<>(old.inputs());
     filtered.forEach(
@@ -34,18 +40,25 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boo
         : new ReadPlan(analysis, footprint);
   }
 
-  private record Screened(ScreenedForm form, Analysis analysis, Rewrite rest) implements Rewrite {
+  private record Screened(ScreenedForm form, Plan plan, Rewrite rest) implements Rewrite {
     @Override
     public @Nullable Screen screen(Scan scan) {
       Whose whose = form.filtered.get(scan.index());
+      Whose sifted = form.sifted.get(scan.index());
+      if (whose == null) {
+        return sifted == null
+            ? rest.screen(scan)
+            : new Screen(sifted.column(), Sql.of(Strangers.areAbsent(scan)));
+      }
       // The subquery keeps the planner from copying the list.
-      return whose == null
-          ? null
-          : new Screen(
-              whose.column(),
-              Sql.of(
-                  "width_bucket(" + whose.key(scan, form.exact) + ", (SELECT ?::int8[])) % 2 <> 1",
-                  analysis.parameterCount() + 1));
+      return new Screen(
+          whose.column(),
+          Sql.of(
+              "width_bucket(%s, (SELECT ?::int8[])) %% 2 <> 1%s"
+                  .formatted(
+                      whose.key(scan, form.exact),
+                      sifted != null ? " AND " + Strangers.areAbsent(scan) : ""),
+              plan.analysis().parameterCount() + 1));
     }
 
     @Override
@@ -53,11 +66,13 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boo
       List<Sql> columns = new ArrayList<>(rest.appended());
       form.shown.forEach(
           (index, whose) -> {
-            Scan scan = analysis.scans().get(index);
+            Scan scan = plan.analysis().scans().get(index);
             String key =
-                whose.shownKey(
-                    scan.place() == Scan.Place.NESTED ? scan.handedUp() : whose.id(scan),
-                    form.exact);
+                whose.key(
+                    scan.place() == Scan.Place.NESTED ? scan.handedUp() : whose.id(scan), true);
+            if (!form.filtered.containsKey(index)) {
+              key = "CASE WHEN " + Strangers.areAbsent(scan) + " THEN " + key + " END";
+            }
             columns.add(Sql.of(key + " AS pmesh_member_" + index));
           });
       return columns;
@@ -70,9 +85,8 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boo
       List<Sql> columns = new ArrayList<>();
       form.shown.forEach(
           (index, whose) -> {
-            Scan scan = analysis.scans().get(index);
-            String key =
-                whose.shownKey(grouping.screened().apply(scan, whose.column()), form.exact);
+            Scan scan = plan.analysis().scans().get(index);
+            String key = whose.key(grouping.screened().apply(scan, whose.column()), true);
             // The server computes equal aggregates once.
             columns.add((grouping.keyed() ? Kind.ROW : Kind.TOTAL).column(key, all));
             if (scan.place() == Scan.Place.SUMMED) {
@@ -96,7 +110,10 @@ record ScreenedForm(Map<Integer, Whose> filtered, Map<Integer, Whose> shown, boo
 
     @Override
     public List<Assignment> updated() {
-      return rest.updated();
+      Whose whose = form.sparing;
+      return whose != null && plan instanceof WritePlan write
+          ? rest.updated().stream().map(label -> Strangers.mark(write, whose, label)).toList()
+          : rest.updated();
     }
   }
 }

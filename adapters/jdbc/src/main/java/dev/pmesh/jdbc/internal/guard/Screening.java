@@ -51,6 +51,9 @@ final class Screening {
   /** Those of them whose members each row of the result can name. */
   private final Map<Integer, Whose> shown = new TreeMap<>();
 
+  /** The scans that leave out, or point out, the rows which hold {@link Strangers}' data. */
+  private final Map<Integer, Whose> sifted = new TreeMap<>();
+
   /** Members whom the screen has been seen to turn away. */
   private final Set<Long> refused = new TreeSet<>();
 
@@ -91,17 +94,19 @@ final class Screening {
     ErasedRows.block(session.readers().gate(), plan, List.of(parameters));
     sort(execution.permittedRowsOnly());
     if (byRows.isEmpty()) {
-      session.attribute(Attribution.pinned(policy, plan, List.of(parameters)));
-      return execution.run(plan, parameters);
+      Attribution pinned = Attribution.pinned(policy, plan, List.of(parameters));
+      session.attribute(
+          sifted.isEmpty() ? pinned : Attribution.of(plan, pinned.known(), sifted.keySet()));
+      return execution.run(sifted.isEmpty() ? plan : form(byRows, true), parameters);
     }
     if (!screen.isNeeded()) {
       session.attribute(with(Subjects.NOBODY));
-      return attributed(
-          execution.run(plans.screened(plan, new ScreenedForm(Map.of(), shown, true)), parameters));
+      return attributed(execution.run(form(Map.of(), true), parameters));
     }
     // The result outlasts a withdrawal, as each row is checked and adds its members to the zone.
     Subjects all = screen.subjects();
-    session.attribute(with(all));
+    boolean named = analysis.kind() == Kind.SELECT && !mayHoldUnnamedMembers() && !showsGroups();
+    session.attribute(with(named ? Subjects.NOBODY : all));
     Outcome outcome = runScreened(execution);
     if (outcome.rows() != null && outcome.rows().members() == null) {
       session
@@ -113,9 +118,13 @@ final class Screening {
     return outcome;
   }
 
+  private Plan form(Map<Integer, Whose> filtered, boolean exact) {
+    Map<Integer, Whose> leftOut = screen.isNeeded() ? sifted : Map.of();
+    return plans.screened(plan, new ScreenedForm(filtered, leftOut, shown, exact, null));
+  }
+
   private Outcome runScreened(Execution execution) throws SQLException {
-    Plan screened =
-        plans.screened(plan, new ScreenedForm(byRows, shown, !screen.admitsByDefault()));
+    Plan screened = form(byRows, !screen.admitsByDefault());
     boolean unnamed = mayHoldUnnamedMembers();
     boolean groups = showsGroups();
     if (unnamed || groups) {
@@ -160,18 +169,25 @@ final class Screening {
         continue;
       }
       List<Long> pinned = whose.pinned(scan, parameters);
-      boolean can =
+      boolean sifts =
           screen.isNeeded()
               ? (query || copies)
                   && scan.omissible()
                   && !scan.target()
-                  && (pinned == null || pinned.size() > 1)
+                  && (pinned == null || pinned.size() > 1 || !whose.isProbedAlone(scan))
               : query
                   && scan.place() == Scan.Place.OUTERMOST
-                  && pinned == null
+                  && (pinned == null || !whose.isProbedAlone(scan))
                   && !permittedRowsOnly
                   && !session.runner().streams();
-      if (can) {
+      if (sifts) {
+        sifted.put(scan.index(), whose);
+      }
+      if (sifts && !screen.isNeeded() && pinned != null) {
+        // That they have no rows tells of them too.
+        known.merge(table(scan.index()), ofPinned(scan, whose), Subjects::join);
+      }
+      if (sifts && (!screen.isNeeded() || pinned == null || pinned.size() > 1)) {
         byRows.put(scan.index(), whose);
         if (query && scan.place() != Scan.Place.LOST) {
           shown.put(scan.index(), whose);
@@ -203,11 +219,11 @@ final class Screening {
     }
     open.keySet().removeIf(scan -> byRows.containsKey(scan.index()));
     open.forEach(
-        (scan, whose) ->
-            known.merge(
-                table(scan.index()),
-                Whose.subjects(policy, whose.pinned(scan, parameters)),
-                Subjects::join));
+        (scan, whose) -> known.merge(table(scan.index()), ofPinned(scan, whose), Subjects::join));
+  }
+
+  private Subjects ofPinned(Scan scan, Whose whose) {
+    return Whose.subjects(policy, whose.pinned(scan, parameters), Attribution.unnamed(plan, scan));
   }
 
   private boolean isToTheSameMember(Scan.Tie tie, Whose own) {
@@ -224,7 +240,7 @@ final class Screening {
   private Attribution with(Subjects ofRows) {
     Map<Table, Subjects> all = new HashMap<>(known);
     byRows.keySet().forEach(scan -> all.merge(table(scan), ofRows, Subjects::join));
-    return new Attribution(all, Subjects.UNKNOWN);
+    return Attribution.of(plan, all, sifted.keySet());
   }
 
   /** Such a result cannot leave out one who withdraws while it runs, and so ends. */
@@ -275,8 +291,8 @@ final class Screening {
     ResultSet rows = rows(outcome);
     RowMembers members = new RowMembers(rows, shown.size());
     Subjects all = Subjects.NOBODY;
-    while (!all.equals(Subjects.UNKNOWN) && rows.next()) {
-      all = all.join(Whose.subjects(policy, members.ofRow()));
+    while (!all.equals(Subjects.MIXED) && rows.next()) {
+      all = all.join(Whose.subjects(policy, members.ofRow(), Subjects.MIXED));
     }
     rows.beforeFirst();
     Objects.requireNonNull(outcome.rows()).clearance().attribute(with(all));

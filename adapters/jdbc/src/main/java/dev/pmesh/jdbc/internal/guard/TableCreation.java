@@ -28,15 +28,18 @@ record TableCreation(
     Relation created = Objects.requireNonNull(plan.analysis().created());
     Gate gate = session.readers().gate();
     Target table = store(session, plans, created);
-    Clearance inputs = clearance(runner.probe(plan.footprint(), parameters));
+    RowLabels rows = rows(runner.probe(plan.footprint(), parameters));
+    Clearance inputs = clearance(rows);
     Label before = inputs.check(gate.zone());
-    Label label = gate.send(table).join(before);
-    if (table.under(gate.policy()).check(label) != Verdict.ALLOW) {
+    Label read = gate.send(table).join(before);
+    if (table.under(gate.policy()).check(read) != Verdict.ALLOW) {
       List<AuditEvent.Entry> parts = new ArrayList<>(gate.zone().trail());
       parts.addAll(inputs.parts());
-      gate.check(label, table, plan.footprint().origin(), gate.zone().id(), parts);
+      gate.check(read, table, plan.footprint().origin(), gate.zone().id(), parts);
     }
     inputs.countInto(table);
+    boolean marks = haveStrangers(table, rows);
+    Label label = marks ? Strangers.marked(gate, table, read) : read;
     String text = StoredLabel.textOfCopy(label);
     return session
         .transaction()
@@ -45,8 +48,10 @@ record TableCreation(
               session.transaction().limitIdling();
               Runner.Probed both =
                   runner.probed(statement(created), plan.footprint(), parameters, text);
-              Clearance after = clearance(both.labels());
-              if (!label.covers(after.check(gate.zone()))) {
+              RowLabels copied = rows(both.labels());
+              Clearance after = clearance(copied);
+              if (!label.covers(after.check(gate.zone()))
+                  || (!marks && haveStrangers(table, copied))) {
                 throw Stop.INPUT_ROSE.exception();
               }
               Sql adopt = Sql.of("SELECT pmesh.adopt(?::text::regclass, ?::text)", -1, -2);
@@ -80,8 +85,17 @@ record TableCreation(
         .build();
   }
 
-  private Clearance clearance(String labels) {
-    Footprint footprint = plan.footprint();
-    return new Clearance(session.readers(), footprint, new RowLabels(footprint).addList(labels));
+  private boolean haveStrangers(Target table, RowLabels rows) throws SQLException {
+    Readers readers = session.readers();
+    return Strangers.areInCopy(
+        readers.gate(), plan, parameters, table, rows, readers.attribution());
+  }
+
+  private RowLabels rows(String labels) {
+    return new RowLabels(plan.footprint()).addList(labels);
+  }
+
+  private Clearance clearance(RowLabels rows) {
+    return new Clearance(session.readers(), plan.footprint(), rows);
   }
 }

@@ -69,6 +69,8 @@ public final class Trip {
         || plan.analysis().readsClock()
         || (policy.consent().isUsed() && !plan.footprint().sources(policy).areSwept())
         || ErasedRows.areAmong(policy, plan, List.of(parameters))
+        || (plan instanceof WritePlan any
+            && Strangers.of(policy, any, parameters, zone).arePossible())
         || !parameters.namedTypes().isEmpty()
         || !plan.footprint().rangesHold(parameters, true)
         || !(plan.isBlind() || readers.allow(policy, plan.footprint().sources(policy).all()))) {
@@ -92,7 +94,8 @@ public final class Trip {
     }
     Lookup lookup = plan instanceof ReadPlan read ? read.lookup() : null;
     // On a guarded connection, the row itself can say whose it is.
-    return lookup == null || readers.attribution().known().containsValue(Subjects.UNKNOWN)
+    return lookup == null
+            || readers.attribution().known().values().stream().anyMatch(Subjects::isUnscreened)
         ? null
         : new Trip(readers, current, plan, lookup.sql(), values, null);
   }

@@ -56,12 +56,12 @@ public record Whose(String column, KeyType type) {
 
   /** For a check of categories alone, as of whether a table may hold what it has. */
   static Label nobodys(Policy policy, Label label) {
-    return policy.consent().isUsed() ? label.about(Subjects.NOBODY) : label;
+    return policy.consent().isUsed() ? label.apartFromConsent() : label;
   }
 
-  static Subjects subjects(Policy policy, @Nullable List<Long> members) {
+  static Subjects subjects(Policy policy, @Nullable List<Long> members, Subjects otherwise) {
     return members == null
-        ? Subjects.UNKNOWN
+        ? otherwise
         : members.stream().map(policy.consent()::of).reduce(Subjects.NOBODY, Subjects::join);
   }
 
@@ -79,14 +79,10 @@ public record Whose(String column, KeyType type) {
     return switch (type) {
       case INTEGER -> "pmesh.member(" + id + "::int8)";
       case UUID -> "pmesh.member(" + id + ")";
-      default -> (exact ? "pmesh.exact_member(" : "pmesh.member(") + id + ")";
+      default ->
+          "CASE WHEN pmesh.is_sure(%1$s) THEN pmesh.%2$s(%1$s) END"
+              .formatted(id, exact ? "exact_member" : "member");
     };
-  }
-
-  /** The key that names a row's member. It outlasts a change of the default, as labels keep it. */
-  String shownKey(String id, boolean exact) {
-    String own = key(id, true);
-    return own.equals(key(id, exact)) ? own : "coalesce(" + own + ", " + key(id, exact) + ")";
   }
 
   /** The column in a scan's row. */
@@ -102,14 +98,20 @@ public record Whose(String column, KeyType type) {
         : null;
   }
 
-  /** Those whose rows an insert makes, or null. */
+  /** Whether the labels of a scan's range are only those of the rows that it asks for. */
+  boolean isProbedAlone(Scan scan) {
+    KeyRange range = scan.range();
+    return range != null
+        && (range.isSingleRow(scan.table())
+            || range.bounds().stream().anyMatch(bound -> bound.column().equals(column)));
+  }
+
+  /** Those whose rows an insert makes, or to whom an update gives rows, or null. */
   @Nullable List<Long> inserted(Write write, Parameters parameters) {
-    List<Integer> numbers = write.values().get(column);
-    if (!numbers.isEmpty() && !numbers.contains(Write.NO_PARAMETER)) {
-      return keys(numbers.stream().map(number -> Sql.of("?", number)).toList(), parameters);
-    }
+    List<Sql> constants = write.constants().get(column);
+    List<Long> given = constants == null ? null : keys(constants, parameters);
     KeyRange keys = write.candidates();
-    return keys == null ? null : listed(keys, parameters);
+    return given != null || keys == null ? given : listed(keys, parameters);
   }
 
   private @Nullable List<Long> listed(KeyRange range, Parameters parameters) {
@@ -152,7 +154,7 @@ public record Whose(String column, KeyType type) {
       return number == null ? null : Members.key(number);
     }
     String text = id instanceof String || id instanceof UUID ? id.toString() : "";
-    return isId(text) && Members.isId(text) ? Members.key(text) : null;
+    return isId(text) && Members.isId(text) && !Members.isTooWide(text) ? Members.key(text) : null;
   }
 
   /** Whether a row could have this id. */

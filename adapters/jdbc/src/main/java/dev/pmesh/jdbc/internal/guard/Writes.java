@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.Sql;
@@ -26,11 +27,44 @@ import org.jspecify.annotations.Nullable;
  */
 record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   Outcome run(Parameters parameters) throws SQLException {
+    Strangers strangers = strangers(parameters);
+    if (strangers.spared().isEmpty()) {
+      return run(parameters, strangers.all());
+    }
+    try {
+      return new Writes(session, runner, plans, Strangers.sparing(gate().policy(), plans, plan))
+          .run(strangers.added(plan, parameters), false);
+    } catch (SQLException e) {
+      if (!Strangers.FIRST_MET.equals(e.getSQLState())) {
+        throw e;
+      }
+      var unused = marked(Label.PUBLIC);
+      throw Stop.INPUT_ROSE.exception();
+    }
+  }
+
+  Strangers strangers(Parameters parameters) throws SQLException {
+    return Strangers.of(gate().policy(), plan, parameters, gate().zone());
+  }
+
+  private boolean haveStrangers(RowLabels inputs) throws SQLException {
+    return Strangers.areAmong(gate().policy(), plan, inputs, session.readers().attribution());
+  }
+
+  private Label marked(Label prepared) throws SQLException {
+    Label label = Strangers.marked(gate(), plan.whole().store(), prepared);
+    new TableLabels(session, plans, plan.whole()).raiseHighWater(label);
+    return label;
+  }
+
+  private Outcome run(Parameters parameters, boolean ofStrangers) throws SQLException {
     noteGiven(parameters);
     Transaction transaction = session.transaction();
     RowLabels before = plan.isRowLocal() ? null : probe(parameters);
-    Label label = before == null ? prepareRowLocal() : prepareCopy(before);
-    leftovers().expect(label);
+    Label prepared = before == null ? prepareRowLocal() : prepareCopy(before);
+    Label label =
+        ofStrangers || (before != null && haveStrangers(before)) ? marked(prepared) : prepared;
+    leftovers().expect(prepared);
     Outcome atOnce =
         mayBeShort()
             ? atOnce(plan.shortPlan().sql(session.database()), parameters, label, own -> own)
@@ -260,6 +294,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     ResultSet rows = both.rows();
     RowLabels labels = session.transaction().ownWrites(plan.footprint()).addList(both.labels());
     Label read = plan.isRowLocal() ? label : clearance(labels).check(gate().zone());
+    if (!label.subjects().equals(Subjects.STRANGERS) && haveStrangers(labels)) {
+      throw Stop.INPUT_ROSE.exception();
+    }
     if (!label.covers(read) && !(listed && plan.canCatchUp())) {
       plan.noteRisingInputs();
       throw Stop.INPUT_ROSE.exception();

@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.Parcel;
 import dev.pmesh.enforcer.internal.carry.Takings;
+import dev.pmesh.enforcer.spi.Divisible;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.futures.FutureRun;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * keyed state and the work that it has handed on. Its input is done only when all of that is stored
  * or over, however long that takes.
  */
-public final class Attempt implements AutoCloseable, Errand.Sender {
+public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
   /** Writes to one keyed state, which nobody else sees until the call has succeeded. */
   public interface Draft {
     /** Stores the writes in the open transaction that commits the call's input. */
@@ -93,6 +94,7 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
   private boolean doneOnReturn;
   private Floors floors = Floors.NONE;
   private @Nullable Takings takings;
+  private volatile @Nullable Runnable divider;
 
   /** Set once this call has received another's item. That one then waits for this one's tasks. */
   private volatile @Nullable Job job;
@@ -116,6 +118,20 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
     this.terms = terms;
     this.wait = new Wait(terms, zone.gate(), partition, offset);
     zone.belongTo(this);
+  }
+
+  /** Call before the handler, if its inputs are several members'. */
+  public void isDividedBy(Runnable memberByMember) {
+    divider = memberByMember;
+  }
+
+  @Override
+  public boolean divide() {
+    Runnable memberByMember = divider;
+    if (memberByMember != null) {
+      memberByMember.run();
+    }
+    return memberByMember != null;
   }
 
   /** The call that a zone works for, if any. */

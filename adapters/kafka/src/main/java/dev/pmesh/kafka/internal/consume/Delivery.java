@@ -11,6 +11,7 @@ import dev.pmesh.kafka.internal.call.Floors;
 import dev.pmesh.kafka.internal.call.Lost;
 import dev.pmesh.kafka.internal.call.Outgrown;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Subjects;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,9 @@ final class Delivery<K, V> implements AutoCloseable {
 
   /** How many records of a failed batch are still to be tried alone. */
   private int singles;
+
+  /** Set once the handler has stored something under one member of a batch. */
+  private volatile boolean byMember;
 
   Delivery(Backlog backlog, Lanes lanes, Subscription<K, V> wanted) {
     this.gate = lanes.kafka.gate();
@@ -134,7 +138,9 @@ final class Delivery<K, V> implements AutoCloseable {
         backlog.settle(record, record.denial);
       } else {
         Label wider = joined.join(Objects.requireNonNull(record.label));
-        if (!batch.isEmpty() && !wider.equals(joined) && !backlog.admits(wider)) {
+        if (!batch.isEmpty()
+            && !wider.equals(joined)
+            && (!backlog.admits(wider) || (byMember && differs(record, batch.get(0))))) {
           break;
         }
         joined = wider;
@@ -152,6 +158,12 @@ final class Delivery<K, V> implements AutoCloseable {
         lanes.commit();
       }
     }
+  }
+
+  private static boolean differs(Fetched one, Fetched other) {
+    Subjects these = Objects.requireNonNull(one.label).subjects();
+    Subjects those = Objects.requireNonNull(other.label).subjects();
+    return these.besides(those).hasMembers() || those.besides(these).hasMembers();
   }
 
   /**
@@ -181,6 +193,11 @@ final class Delivery<K, V> implements AutoCloseable {
             lanes.terms,
             first.lane.name,
             first.raw.offset());
+    if (joined.subjects().hasMembers()
+        && batch.size() > 1
+        && batch.stream().anyMatch(record -> differs(record, first))) {
+      attempt.isDividedBy(() -> byMember = true);
+    }
     Floors floors = Floors.NONE;
     for (Fetched record : batch) {
       floors = floors.and(record.lane.takeFloors(record.raw.offset()));

@@ -45,7 +45,7 @@ public final class LabelHeader {
       Label label,
       Policy policy) {
     Stamp stamp =
-        Stamp.of(topic, topic.under(policy).stored(label, headers), policy.meaning(label));
+        Stamp.of(topic, topic.under(policy).stored(label, key, headers), policy.meaning(label));
     headers.add(NAME, stamp.header(key, value, others(FetchedHeaders.all(headers))));
   }
 

@@ -46,6 +46,7 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
    * @param aggregates whether a record may be an aggregate of its writer's members
    */
   public record Rules(
+      String name,
       Destination destination,
       @Nullable Label source,
       Consent consent,
@@ -56,38 +57,57 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
     public Label onRead(Label own, byte @Nullable [] key, Headers headers) {
       Label label = source == null ? own : own.join(source);
       if (subject != null && subject.isLeftToTheLabel(headers)) {
-        Subjects kept = consent.again(own.subjects());
-        return label.about(kept.equals(Subjects.NOBODY) ? Subjects.UNKNOWN : kept);
+        Subjects kept = consent.again(own).subjects();
+        return label
+            .apartFromConsent()
+            .about(kept.equals(Subjects.NOBODY) ? Subjects.UNKNOWN : kept);
       }
-      if (subject == null && consent.isUsed()) {
-        label = aggregates && source != null ? Consent.covering(source, own) : label;
-        label = label.about(consent.again(label.subjects()));
+      if (consent.isUsed()) {
+        boolean stands = source != null && (aggregates || subject != null);
+        label = consent.again(stands ? Consent.covering(label, own) : label);
       }
       return onWrite(label, key, headers);
     }
 
-    /** The label under which a record is checked. It is its member's, whoever writes it. */
+    /** The label under which a record is checked. It is its member's, and its writer's others'. */
     public Label onWrite(Label writers, byte @Nullable [] key, Headers headers) {
       if (aggregates) {
-        return writers.about(consent.aggregate(writers.subjects()));
+        return consent.ofAggregates(name, writers);
+      } else if (subject == null || subject.isLeftToTheLabel(headers)) {
+        return writers.portable().singledOut();
       }
-      return subject == null || subject.isLeftToTheLabel(headers)
-          ? writers.portable().singledOut()
+      return subject.by().equals(Consent.NONE)
+          ? consent.ofSource(name, writers)
           : writers.about(subject.of(key, headers));
     }
 
-    /** What a record's header holds of a label. Readers find a named member by themselves. */
+    /** Those whose data a record holds beside its own member's. Readers cannot find these. */
+    Subjects strangers(Label writers, byte @Nullable [] key, Headers headers) {
+      return subject == null
+              || !writers.subjects().hasMembers()
+              || subject.by().equals(Consent.NONE)
+              || subject.isLeftToTheLabel(headers)
+          ? Subjects.NOBODY
+          : writers.subjects().besides(subject.of(key, headers));
+    }
+
+    /** What a commit can add to a record's label. */
     public Label stored(Label label) {
       return subject == null ? label : label.withoutSubjects();
     }
 
-    Label stored(Label label, Headers headers) {
-      return subject != null && subject.isLeftToTheLabel(headers) ? label : stored(label);
+    /** What a record's header holds of a label. */
+    Label stored(Label label, byte @Nullable [] key, Headers headers) {
+      if (subject != null && subject.isLeftToTheLabel(headers)) {
+        return label;
+      }
+      Subjects strangers = strangers(label, key, headers);
+      return strangers.hasMembers() ? label.withoutSubjects().about(strangers) : stored(label);
     }
 
     /** The label under which the commit of records is checked. Their members were at the write. */
     public Label onCommit(Label deciders) {
-      return subject == null ? deciders : deciders.about(Subjects.NOBODY);
+      return subject == null ? deciders : deciders.apartFromConsent();
     }
 
     /** Whether any record here may be an erased member's. */
@@ -136,12 +156,16 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
         : gate.reject(zone, label, target, COMPACTED_RULE);
   }
 
-  /** Blocks a write that would give an erased member a record. */
+  /** Blocks a record of an erased member, and a batch's that would hold the others' data. */
   @CheckReturnValue
   public @Nullable Denial tryAdmit(
       Gate gate, Policy policy, Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
-    return under(policy).isErased(label, record.key(), record.value(), record.headers())
-        ? gate.reject(zone, label, target, ERASED_RULE)
+    Rules rules = under(policy);
+    if (rules.isErased(label, record.key(), record.value(), record.headers())) {
+      return gate.reject(zone, label, target, ERASED_RULE);
+    }
+    return rules.strangers(label, record.key(), record.headers()).hasMembers()
+        ? gate.tryMix(zone, label, target)
         : null;
   }
 
@@ -178,6 +202,7 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
     String by = policy.consent().subject(qualified).orElse(null);
     boolean aggregates = Consent.AGGREGATES.equals(by);
     return new Rules(
+        qualified,
         policy.destination(qualified),
         policy.source(Qualifier.TOPIC, name).orElse(null),
         policy.consent(),
