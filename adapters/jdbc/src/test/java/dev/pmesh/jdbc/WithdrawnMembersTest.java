@@ -369,6 +369,10 @@ class WithdrawnMembersTest extends OnDatabase {
       assertThat(site.admin("SELECT pmesh.exact_member('" + id + "'::text)"))
           .as(id)
           .containsExactly(Members.isId(id) ? "" + Members.key(id) : "null");
+      String plain = Members.plain(id);
+      assertThat(site.admin("SELECT pmesh.member('" + id + "'::text)"))
+          .as(id)
+          .containsExactly(Members.isId(plain) ? "" + Members.key(plain) : "null");
     }
   }
 
