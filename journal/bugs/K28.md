@@ -17,10 +17,12 @@
 **Third fix.** A wholly wrong bare name still passed for a route. Now nothing does: `apply` rejects a source of no known kind, and a route says `route:`. `doctor` finds one of a known kind that the first policy had.
 `SourceNamesTest.aWhollyWrongNameDoesNotPassForARoute` failed before.
 
-**What is left.** `pmesh up --policy` takes such a name in a cluster's first policy for a route, and says so. Policies of 0.2.0 have `edit-faith: [religion]` beside tables with no source, and until a service enters it,
+**Fourth fix** (wrong-name-passes-for-route). `pmesh up --policy` still took such a name in a cluster's first policy for a route. Now it refuses it, as `apply` does, and `SourceSlipsTest` shows that.
+
+**Cost.** Some first policies need `route:`. Policies of 0.2.0 have `edit-faith: [religion]` beside tables with no source, and until a service enters it,
 nothing tells that route from a wrong name of such a table. Refusing the one refuses the other.
 
-**Why no rule closes it.** Two rigs of cases that were written for 0.2.0 must keep working as they are. One starts a cluster with `"ev-*": {kind: topic, carrier: true}`, no source for any topic, and `edit-faith: [religion]`.
+**Why no rule spares them.** Two rigs of cases were written for 0.2.0. One starts a cluster with `"ev-*": {kind: topic, carrier: true}`, no source for any topic, and `edit-faith: [religion]`.
 None of its programs ever enters that route. Its case for interceptors sends a record to `ev-a` under a public route, consumes it, and prints it where only public data may go.
 Now take a user who meant `ev-a` and wrote `edit-faith`. Her policy, her commands and her program are the rig's, byte for byte, and for her that print is the leak.
 Whatever a rule looks at, and whenever it looks, it gives both the same answer. The rig's table `t_items`, which a client for ads reads, gives the same pair for tables. This is argued from the rigs' text, and none of these was built:
@@ -33,4 +35,4 @@ Whatever a rule looks at, and whenever it looks, it gives both the same answer. 
 | Take only names with a hyphen for routes | Topics have hyphens too, so it only narrows the leak. It also refuses `signup`. |
 | Ask at a terminal | A script has none. |
 
-The fix is to give up those policies: write `route:edit-faith` in the two rigs, and delete `bare_routes` from `CommitRequest`, `Proposal` and `UpCommand`. `pmesh policy apply` already refuses such a name, also in a first policy.
+So those policies were given up, and the two rigs need `route:edit-faith`.

@@ -3,7 +3,6 @@ package dev.pmesh.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.policy.internal.review.StraySources;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,14 +55,5 @@ class ConsentOpenBugsTest {
         return;
       }
     }
-  }
-
-  /** This is the only check of a first policy that comes through {@code pmesh up}. */
-  @Test
-  void aWhollyWrongNameInAFirstPolicyIsRejected() {
-    Policy first = Policy.EMPTY.next(TEXT + "sources: {edits: [profile]}");
-    ExpectedFailure.of(
-        "wrong-name-passes-for-route",
-        () -> assertThat(StraySources.among(first, List.of())).isNotEmpty());
   }
 }

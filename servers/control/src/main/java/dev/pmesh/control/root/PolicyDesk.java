@@ -116,7 +116,7 @@ final class PolicyDesk {
     List<String> approvers = ledger.approvers(digest);
     // A restore may have lost names, and enrolment has to wait for the resume.
     if (!view.suspended()) {
-      proposal.requireSourcesExist(ledger.inventory(), request.getBareRoutes());
+      proposal.requireSourcesExist(ledger.inventory());
     }
     ledger.requireChoicesFor(proposal.next());
     proposal.requireApproval(approvers);

@@ -95,11 +95,9 @@ record Proposal(Policy current, Policy next, String yaml) {
   }
 
   /** Rejects a new source that names nothing of what the registry lists. */
-  void requireSourcesExist(Inventory inventory, boolean bareRoutes) {
+  void requireSourcesExist(Inventory inventory) {
     List<Warning> stray =
-        bareRoutes && current.version() == 0
-            ? StraySources.among(next, inventory.stocks())
-            : StraySources.ofChange(current, next, inventory.stocks(), inventory.kinds());
+        StraySources.ofChange(current, next, inventory.stocks(), inventory.kinds());
     if (!stray.isEmpty()) {
       String all =
           stray.stream()

@@ -11,7 +11,6 @@ import dev.pmesh.cluster.StoreAccess;
 import dev.pmesh.cluster.Topology;
 import dev.pmesh.console.LoginLinks;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.internal.review.StraySources;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.CommitRequest;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -136,14 +134,10 @@ public final class UpCommand implements Subcommand {
   private void apply(String text, Topology topology, ClusterFolder folder) throws SQLException {
     try (AdminClient admin =
         new AdminClient(folder.credentials(Role.ADMIN), topology.controlAddresses())) {
-      var request = CommitRequest.newBuilder().setBareRoutes(true);
+      var request = CommitRequest.newBuilder();
       request.getChangeBuilder().setYaml(text);
       long version = admin.apply(request.build(), progress -> {}).getVersion();
       output.note("Policy version " + version + " is in force");
-      if (version == 1) {
-        StraySources.ofChange(Policy.EMPTY, admin.policy(), List.of(), Set.of())
-            .forEach(stray -> output.note("warning: " + stray.text()));
-      }
       StoreAccess.follow(admin.policy(), folder);
     }
   }

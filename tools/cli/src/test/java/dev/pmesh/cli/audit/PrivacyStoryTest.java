@@ -37,8 +37,8 @@ class PrivacyStoryTest {
         ads-feed: {kind: sink, purposes: [ads]}
         safety-review: {kind: sink, purposes: [safety]}
       sources:
-        nearby: [city]
-        report: [religion]
+        route:nearby: [city]
+        route:report: [religion]
       """;
 
   /** Takes cities from ads, which any admin may, and gives religion to safety, which none may. */
@@ -149,7 +149,7 @@ class PrivacyStoryTest {
     String grown = file("grown.yaml", BEFORE.replace("nearby: [city]", "nearby: [city, religion]"));
 
     assertThat(pmesh(0, "policy", "diff", grown))
-        .contains("source nearby -> ads-feed", "nearby -> gateway -> visits")
+        .contains("source route:nearby -> ads-feed", "nearby -> gateway -> visits")
         .contains("visits: OPEN for religion (owner privacy)")
         .containsPattern("may break +gateway -> ads-feed +1 +religion does not allow ads");
     assertThat(pmesh(1, "policy", "apply", grown)).contains("religion: visits");

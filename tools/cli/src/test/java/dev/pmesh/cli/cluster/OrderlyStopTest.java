@@ -32,7 +32,7 @@ class OrderlyStopTest {
       destinations:
         ranker: {kind: service, purposes: [matchmaking]}
       sources:
-        rank: [religion]
+        route:rank: [religion]
       """;
 
   @TempDir Path dir;

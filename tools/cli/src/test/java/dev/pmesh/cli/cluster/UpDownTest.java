@@ -26,7 +26,7 @@ class UpDownTest {
       destinations:
         ranker: {kind: service, purposes: [matchmaking]}
       sources:
-        rank: [religion]
+        route:rank: [religion]
       """;
 
   @TempDir Path dir;

@@ -66,7 +66,7 @@ class StoreCommandsTest {
         profiles: {kind: table, carrier: true}
       sources:
         rank: []
-        legacy: [religion]
+        legacy: {categories: [religion], absent: true}
         events: [religion]
         profiles: [religion]
       """;

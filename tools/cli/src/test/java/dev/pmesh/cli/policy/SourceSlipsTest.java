@@ -45,15 +45,19 @@ class SourceSlipsTest {
 
   @Test
   void slipsAreRejectedAndWhatAMigrationAddsOrRenamesIsKnown() throws Exception {
-    String first = file("first.yaml", POLICY + "  member.faith: [religion]\n");
-    pmesh(0, "up", "--topology", file("topology.json", "{\"queues\": 0}"), "--policy", first);
+    String topology = file("topology.json", "{\"queues\": 0}");
+    String wrong = file("wrong.yaml", POLICY + "  people: [religion]\n");
+    assertThat(pmesh(1, "up", "--topology", topology, "--policy", wrong))
+        .contains("the source people names nothing", "route:people");
+    String first = file("first.yaml", POLICY + "  table:member.faith: [religion]\n");
+    pmesh(0, "up", "--topology", topology, "--policy", first);
     migrate("CREATE TABLE members (id int PRIMARY KEY, faith text)");
     migrate("CREATE TABLE t_old (id int PRIMARY KEY); CREATE TABLE t_copy (id int PRIMARY KEY)");
     assertThat(pmesh(1, "sql", "enrol", "main")).contains("may be meant for members.faith");
 
     String mended =
         POLICY
-            + "  member.faith: {categories: [religion], absent: true}\n  members.faith: [religion]\n";
+            + "  table:member.faith: {categories: [religion], absent: true}\n  members.faith: [religion]\n";
     apply(0, mended);
     pmesh(0, "sql", "enrol", "main");
 

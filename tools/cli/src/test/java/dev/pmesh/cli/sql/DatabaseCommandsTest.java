@@ -36,7 +36,7 @@ class DatabaseCommandsTest extends OnALocalCluster {
         notes: {kind: table, carrier: true}
       sources:
         browse: []
-        edit-faith: [religion]
+        route:edit-faith: [religion]
         notes: [hobby]
       """;
 
