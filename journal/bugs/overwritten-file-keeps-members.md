@@ -6,6 +6,12 @@
 
 **Cause.** The file keeps its stamp. Its place's purposes are joined for that case, but unknown members are not.
 
-**Why it is open.** To join those too would close every listed file to purposes that need consent. A fix needs a digest of the bytes in the stamp, which was not tried.
+**Fix.** To join those always would close every listed file to purposes that need consent. So each write of a service's notes the file's size and time of change in an attribute. If they differ at a read, the members are unknown. If they differ before a write, the stamp says so for good.
 
-**Test.** `ExitsOpenBugsTest.herFileStaysHersWhenItIsCopiedOverAnotherMembers`, expected to fail.
+**Not taken.** A digest of the bytes, which each append and each first read would have to compute anew.
+
+**Cost.** Under `consent`, in a listed place that is not stateless: four more system calls for a write, and two for a read. A file that is touched, read while it is written, written by two at once, or older than this fix has unknown members.
+
+**What is left.** A change that keeps both the size and the time, or that falls inside a service's own write, is not seen.
+
+**Test.** `ForeignFilesTest.aFileThatAnotherProgramHasChangedHasUnknownMembers`.

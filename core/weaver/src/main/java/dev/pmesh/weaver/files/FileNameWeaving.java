@@ -346,6 +346,7 @@ public final class FileNameWeaving implements Weaving {
             && !Files.isSymbolicLink(second)) {
           Contents.stamp(second.toString(), copied);
         }
+        LastWrite.copied(second.toString());
       }
       Places places = method.equals("createSymbolicLink") ? Places.now() : null;
       if (places != null) {

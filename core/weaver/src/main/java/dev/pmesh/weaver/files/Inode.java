@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.files;
 
+import org.jspecify.annotations.Nullable;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
@@ -16,6 +17,8 @@ final class Inode {
   static final int UNKNOWN = -1;
 
   private static final int AT_EMPTY_PATH = 0x1000;
+  private static final int AT_FDCWD = -100;
+  private static final int BASICS = 0x7FF;
   private static final int TYPE_AND_LINKS = 0x5;
   private static final int TYPE = 0xF000;
   private static final int REGULAR = 0x8000;
@@ -23,6 +26,8 @@ final class Inode {
   // Of struct statx, which is alike on all processors. An empty path follows it.
   private static final int LINKS = 16;
   private static final int MODE = 28;
+  private static final int SIZE = 40;
+  private static final int MODIFIED = 112;
   private static final int BYTES = 256;
 
   private static final ThreadLocal<Inode> OWN = ThreadLocal.withInitial(Inode::new);
@@ -36,6 +41,36 @@ final class Inode {
   /** The number of names of a regular file, 0 for any other, or {@link #UNKNOWN}. */
   static int names(FileDescriptor open) {
     return StoredLabel.isAvailable() && Libc.FOUND ? OWN.get().ask(open) : UNKNOWN;
+  }
+
+  /** A regular file's size and time of change, no bytes if it has none, or null if unknown. */
+  static byte @Nullable [] version(FileDescriptor open) {
+    Inode own = StoredLabel.isAvailable() && Libc.FOUND ? OWN.get() : null;
+    return own == null
+        ? null
+        : own.version(
+            Libc.statx(Internals.number(open), own.address + BYTES, AT_EMPTY_PATH, BASICS, own.address));
+  }
+
+  static byte @Nullable [] version(String path) {
+    Inode own = StoredLabel.isAvailable() && Libc.FOUND ? OWN.get() : null;
+    return own == null
+        ? null
+        : own.version(Libc.statx(AT_FDCWD, StoredLabel.bytesOf(path), 0, BASICS, own.address));
+  }
+
+  private byte @Nullable [] version(int result) {
+    if (result != 0) {
+      return null;
+    }
+    long size = (answer.getShort(MODE) & TYPE) == REGULAR ? answer.getLong(SIZE) : 0;
+    return size == 0
+        ? new byte[0]
+        : ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+            .putLong(size)
+            .putLong(answer.getLong(MODIFIED))
+            .putInt(answer.getInt(MODIFIED + Long.BYTES))
+            .array();
   }
 
   private int ask(FileDescriptor open) {
@@ -59,5 +94,7 @@ final class Inode {
     }
 
     static native int statx(int file, long path, int flags, int wanted, long answer);
+
+    static native int statx(int folder, byte[] path, int flags, int wanted, long answer);
   }
 }

@@ -39,7 +39,11 @@ final class OpenFile {
   /** Its label, once it has been found to have bytes and no stamp. */
   private volatile @Nullable Label foreign;
 
-  private record Placed(Places places, @Nullable Label label, Label ofAnyFile) {}
+  /** The writes that are under way, during which {@link LastWrite} cannot be up to date. */
+  private int writes;
+
+  private record Placed(
+      Places places, @Nullable Label label, Label ofAnyFile, @Nullable Label ofChanged) {}
 
   OpenFile(String path, boolean nameless) {
     this.path = path;
@@ -68,10 +72,39 @@ final class OpenFile {
     return now == null ? null : now.label;
   }
 
-  /** What {@linkplain Places#ofAnyFile any file} in this one's place has, whatever its stamp. */
-  Label ofPlace(FileDescriptor descriptor) {
+  /** What the file has for being in its place, whatever its stamp. */
+  Label ofPlace(FileDescriptor descriptor) throws IOException {
     Placed now = placed(descriptor);
-    return now == null ? Label.PUBLIC : now.ofAnyFile;
+    return now == null ? Label.PUBLIC : now.ofAnyFile.join(ofChanges(now, descriptor));
+  }
+
+  private static Label ofChanges(Placed now, FileDescriptor descriptor) throws IOException {
+    Label changed = now.ofChanged;
+    return changed != null
+            && LastWrite.isOutdated(StoredLabel.of(descriptor), Inode.version(descriptor))
+        ? changed
+        : Label.PUBLIC;
+  }
+
+  /** Keeps a write from hiding another program's. If true, call {@link #endWrite} after it. */
+  synchronized boolean beginWrite(FileDescriptor descriptor) throws IOException {
+    Placed now = descriptor.valid() ? placed(descriptor) : null;
+    if (now == null || now.ofChanged == null) {
+      return false;
+    }
+    Label changed = writes == 0 ? ofChanges(now, descriptor) : Label.PUBLIC;
+    if (!changed.equals(Label.PUBLIC)
+        && !StoredLabel.of(descriptor).add(changed.join(foreign(descriptor)), null)) {
+      return false;
+    }
+    writes++;
+    return true;
+  }
+
+  synchronized void endWrite(FileDescriptor descriptor) {
+    if (--writes == 0) {
+      StoredLabel.of(descriptor).noteWrite(Inode.version(descriptor));
+    }
   }
 
   private @Nullable Placed placed(FileDescriptor descriptor) {
@@ -83,7 +116,7 @@ final class OpenFile {
     if (known == null || known.places != places) {
       String now = keyNow(descriptor);
       String given = nameless ? now : path;
-      known = new Placed(places, places.labelOf(given, now), places.ofAnyFile(given, now));
+      known = new Placed(places, places.labelOf(given, now), places.ofAnyFile(given, now), places.ofChangedFile(given, now));
       placed = known;
     }
     return known;

@@ -108,6 +108,23 @@ public final class Places {
     return Objects.requireNonNullElse(labelOf(given, real, true), Label.PUBLIC);
   }
 
+  /** Whether it matters whose data a file holds. */
+  boolean askWhose() {
+    return policy.consent().isUsed();
+  }
+
+  /** As {@link #ofChangedFile(String, String)}, under the present policy. */
+  static @Nullable Label ofChangedFile(String path) {
+    Places places = now();
+    return places == null ? null : places.ofChangedFile(absolute(path), Contents.key(path));
+  }
+
+  /** The members of a stamped file that another program has changed. Null if that adds none. */
+  @Nullable Label ofChangedFile(String given, String real) {
+    Label any = askWhose() && labelOf(given, real, true) != null ? labelOf(given, real) : null;
+    return any != null && any.subjects().isUnscreened() ? Label.PUBLIC.about(any.subjects()) : null;
+  }
+
   private @Nullable Label labelOf(String given, String real, boolean stamped) {
     Set<String> names = new HashSet<>(otherNames(real));
     names.addAll(List.of(given, real));

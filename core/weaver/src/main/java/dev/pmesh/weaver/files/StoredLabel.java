@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredLabel {
   private static final String LABEL = "user.pmesh.label.";
   private static final String SINK = "user.pmesh.sink";
+  private static final String LAST_WRITE = "user.pmesh.written";
   private static final int HASH_DIGITS = 32;
 
   private static final int NO_ATTRIBUTE = 61;
@@ -91,7 +92,11 @@ public final class StoredLabel {
   }
 
   static StoredLabel of(String path) {
-    return new StoredLabel(-1, (path + '\0').getBytes(OF_PATHS), LABEL);
+    return new StoredLabel(-1, bytesOf(path), LABEL);
+  }
+
+  static byte[] bytesOf(String path) {
+    return (path + '\0').getBytes(OF_PATHS);
   }
 
   /** The label of something of the file's other than its bytes, such as its name. */
@@ -130,6 +135,19 @@ public final class StoredLabel {
     return labels == null || labels.isEmpty()
         ? null
         : labels.values().stream().reduce(Label.PUBLIC, Label::join);
+  }
+
+  /** The {@link Inode#version} that a service last left the file in. */
+  byte @Nullable [] lastWrite() throws IOException {
+    return available ? fetch((into, size) -> get(LAST_WRITE, into, size)) : null;
+  }
+
+  void noteWrite(byte @Nullable [] version) {
+    try {
+      boolean unused = available && version != null && set(LAST_WRITE, version);
+    } catch (IOException unnoted) {
+      // The file then counts as another program's.
+    }
   }
 
   /** The name that an adapter has given the file. */

@@ -1,5 +1,7 @@
 package dev.pmesh.weaver.files;
 
+import dev.pmesh.enforcer.Zone;
+import java.nio.charset.StandardCharsets;
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -87,6 +89,43 @@ class ForeignFilesTest {
     assertThat(gate.allows(gate.policy(), labelOf(copy), sink)).isFalse();
     app.mesh.apply(policy + "subjects: {'" + place + "': none}");
     assertThat(gate.allows(gate.policy(), labelOf(copy), sink)).isTrue();
+  }
+
+  @Test
+  void aFileThatAnotherProgramHasChangedHasUnknownMembers() throws Exception {
+    app.mesh.apply(GuardedProcess.policy("file:" + ads + "/*", "ads") + "consent: {ads: opt_out}");
+    Path hers = ads.resolve("hers");
+    Path his = ads.resolve("his");
+    write(7, hers, "all of hers");
+    write(8, his, "his");
+    write(8, his, " and more");
+    app.labelAfter(() -> Files.copy(his, ads.resolve("copy")));
+    app.labelAfter(() -> Files.move(ads.resolve("copy"), ads.resolve("moved")));
+    app.mesh.withdraw(7, "ads");
+    assertThat(mayGoToAds(his)).isTrue();
+    assertThat(mayGoToAds(ads.resolve("moved"))).isTrue();
+
+    assertThat(new ProcessBuilder("cp", "" + hers, "" + his).start().waitFor()).isZero();
+    assertThat(mayGoToAds(his)).isFalse();
+    assertThatThrownBy(() -> app.labelAfter(() -> Files.copy(his, ads.resolve("second"))))
+        .hasCauseInstanceOf(BlockedException.class);
+    write(8, his, " and his");
+    assertThat(mayGoToAds(his)).as("after a service's next write").isFalse();
+  }
+
+  private void write(int member, Path file, String text) throws Exception {
+    app.labelAfter(
+        () -> {
+          Zone.current().join(app.enforcer.consent().of(member), "members");
+          try (var out = new FileOutputStream(file.toFile(), true)) {
+            out.write(text.getBytes(StandardCharsets.UTF_8));
+          }
+        });
+  }
+
+  private boolean mayGoToAds(Path file) throws Exception {
+    var gate = app.enforcer.gate();
+    return gate.allows(gate.policy(), labelOf(file), gate.target("file:" + file));
   }
 
   @Test

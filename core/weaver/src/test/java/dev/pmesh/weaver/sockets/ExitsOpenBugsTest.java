@@ -106,25 +106,4 @@ class ExitsOpenBugsTest {
         () -> assertThat(exits).noneMatch(name -> name.contains("quaker")));
   }
 
-  @Test
-  void herFileStaysHersWhenItIsCopiedOverAnotherMembers(@TempDir Path dir) throws Exception {
-    app.mesh.apply(GuardedProcess.policy("file:" + dir + "/*", "ads") + "consent: {ads: opt_out}");
-    for (String member : new String[] {"7", "8"}) {
-      app.labelAfter(
-          () -> {
-            Zone.current().join(app.enforcer.consent().of(member), "members");
-            Files.writeString(dir.resolve(member), "of " + member);
-          });
-    }
-    assertThat(new ProcessBuilder("cp", dir + "/7", dir + "/8").start().waitFor()).isZero();
-    app.mesh.withdraw(7, "ads");
-    Label copy =
-        app.labelAfter(() -> assertThat(Files.readString(dir.resolve("8"))).isEqualTo("of 7"));
-    var gate = app.enforcer.gate();
-    ExpectedFailure.of(
-        "overwritten-file-keeps-members",
-        () ->
-            assertThat(gate.allows(gate.policy(), copy, gate.target("file:" + dir + "/9")))
-                .isFalse());
-  }
 }
