@@ -44,7 +44,15 @@ public final class MemberCommand extends AdminCommand {
     output.result(
         fields,
         lines(report, held).stream().map(Output::printable).collect(Collectors.joining("\n")));
-    return OK;
+    return held.fellShort() ? UNREACHABLE : OK;
+  }
+
+  private static String rows(MembersRows.Found held) {
+    if (held.problems().isEmpty()) {
+      return held.describe();
+    }
+    return (held.rows().isEmpty() ? "unknown" : "at least " + held.describe())
+        + ", as not all places were searched";
   }
 
   private List<String> lines(MemberReport report, MembersRows.Found held) {
@@ -76,7 +84,7 @@ public final class MemberCommand extends AdminCommand {
     lines.add("Stores that name their members:");
     new TreeMap<>(report.getStoresMap())
         .forEach((store, by) -> lines.add("  " + store + ", by " + by));
-    lines.add("The member's rows: " + held.describe());
+    lines.add("The member's rows: " + rows(held));
     lines.add("Destinations that may have had the member's data:");
     for (var to : report.getDestinationsList()) {
       lines.add(

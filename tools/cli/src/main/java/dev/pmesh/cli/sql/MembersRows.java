@@ -24,6 +24,9 @@ import picocli.CommandLine.Option;
 
 /** A mixin for commands that look for members' rows in every database. */
 public final class MembersRows {
+  private static final String NONE_GIVEN =
+      "no database was looked at; name each with --database or --url";
+
   /** Gives the number of rows that it has met, by table. */
   public interface Visit {
     Map<String, Long> in(Erasure database) throws SQLException;
@@ -33,6 +36,11 @@ public final class MembersRows {
   public record Found(Map<String, Long> rows, List<String> problems) {
     private void add(Map<String, Long> more) {
       more.forEach((table, count) -> rows.merge(table, count, Long::sum));
+    }
+
+    /** Whether a database that was meant to be searched may have more. */
+    public boolean fellShort() {
+      return !problems.isEmpty() && !problems.equals(List.of(NONE_GIVEN));
     }
 
     public String describe() {
@@ -60,7 +68,7 @@ public final class MembersRows {
     if (all.isEmpty() && control.local()) {
       all = Databases.local(control);
     } else if (all.isEmpty()) {
-      found.problems.add("no database was looked at; name each with --database or --url");
+      found.problems.add(NONE_GIVEN);
     }
     Set<Qualifier> unvisited = Erasure.databases(registry, policy);
     for (String database : all) {

@@ -87,6 +87,9 @@ class ConsentCommandsTest extends OnALocalCluster {
                         "1 in members",
                         "ads, for ads"));
 
+    String absent = "--url=jdbc:postgresql://" + cluster().shard(0).get(0) + "/absent?user=nobody";
+    assertThat(pmesh(3, "consent", "show", "2", absent)).contains("rows: unknown");
+
     pmesh(0, "consent", "withdraw", "0042", "ads");
     await()
         .atMost(Duration.ofMinutes(2))
