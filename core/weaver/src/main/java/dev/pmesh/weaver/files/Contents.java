@@ -160,7 +160,9 @@ public final class Contents {
     if (place == null || !file.exists() || file.isDirectory()) {
       return Label.PUBLIC;
     }
-    return lacksStamp(path, key(path)) ? place : Places.ofAnyFile(path).join(LastWrite.ofChanges(path));
+    return lacksStamp(path, key(path))
+        ? place
+        : Places.ofAnyFile(path).join(LastWrite.ofChanges(path));
   }
 
   /** A writer stamps a file before it writes, so the size is looked at first. */

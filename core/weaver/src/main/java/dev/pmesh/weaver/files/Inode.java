@@ -1,6 +1,5 @@
 package dev.pmesh.weaver.files;
 
-import org.jspecify.annotations.Nullable;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
@@ -8,6 +7,7 @@ import dev.pmesh.weaver.runtime.Internals;
 import java.io.FileDescriptor;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks Linux about an open file by its descriptor. The JDK can only ask by a path, and one through
@@ -49,7 +49,8 @@ final class Inode {
     return own == null
         ? null
         : own.version(
-            Libc.statx(Internals.number(open), own.address + BYTES, AT_EMPTY_PATH, BASICS, own.address));
+            Libc.statx(
+                Internals.number(open), own.address + BYTES, AT_EMPTY_PATH, BASICS, own.address));
   }
 
   static byte @Nullable [] version(String path) {

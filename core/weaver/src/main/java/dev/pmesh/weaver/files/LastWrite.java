@@ -15,8 +15,8 @@ import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes a file's size and time after each write of a service's. If they differ later, a program with
- * no enforcer has written there, and the stamp no longer says whose data the file holds. That
+ * Notes a file's size and time after each write of a service's. If they differ later, a program
+ * with no enforcer has written there, and the stamp no longer says whose data the file holds. That
  * matters only under consent, in a listed place that is not stateless.
  */
 @AutoService(Weaving.class)
@@ -28,7 +28,8 @@ public final class LastWrite implements Weaving {
             "java.io.FileOutputStream", "java.io.RandomAccessFile", "sun.nio.ch.FileChannelImpl")) {
       weaver.advise(
           writer,
-          namedOneOf("write", "writeBytes", "writeChars", "transferFrom", "truncate").and(isPublic()),
+          namedOneOf("write", "writeBytes", "writeChars", "transferFrom", "truncate")
+              .and(isPublic()),
           Write.class);
     }
   }

@@ -116,7 +116,12 @@ final class OpenFile {
     if (known == null || known.places != places) {
       String now = keyNow(descriptor);
       String given = nameless ? now : path;
-      known = new Placed(places, places.labelOf(given, now), places.ofAnyFile(given, now), places.ofChangedFile(given, now));
+      known =
+          new Placed(
+              places,
+              places.labelOf(given, now),
+              places.ofAnyFile(given, now),
+              places.ofChangedFile(given, now));
       placed = known;
     }
     return known;

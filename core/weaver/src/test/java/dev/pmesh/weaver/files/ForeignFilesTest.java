@@ -1,7 +1,5 @@
 package dev.pmesh.weaver.files;
 
-import dev.pmesh.enforcer.Zone;
-import java.nio.charset.StandardCharsets;
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -9,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import dev.pmesh.testkit.contract.GuardedProcess.Step;
 import java.io.FileOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;

@@ -4,7 +4,6 @@ import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.InetAddresses;
-import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.expected.ExpectedFailure;
@@ -105,5 +104,4 @@ class ExitsOpenBugsTest {
         "observed-audit-holds-data",
         () -> assertThat(exits).noneMatch(name -> name.contains("quaker")));
   }
-
 }
