@@ -13,4 +13,6 @@ It also edits `subjects` and `max_age`, and follows a batch and a table's row. I
 
 The rules weigh the fields that they know. `Weighed` lists those, and a change to a section with any other needs every owner. So a new field is a loosening until somebody shows otherwise.
 
+With those edits it found one more loosening. A declassifier that makes aggregates adds a category, and that category's owner alone could open it to ads, with everybody's aggregates in it. Every owner is now asked about such a category.
+
 **Wrong guesses.** Its first counterexamples were its own. A folder cannot hold a copy of what it never admitted. An owner who lets a declassifier make her data public has no say in new places.

@@ -10,7 +10,9 @@ import dev.pmesh.policy.Rules;
 import dev.pmesh.policy.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +46,9 @@ public final class Approvals {
 
   private final Map<String, Set<String>> reasons = new TreeMap<>();
 
+  /** The categories that hold back what a declassifier has made an aggregate of anybody's data. */
+  private final Set<String> onAggregates = new HashSet<>();
+
   private Approvals(Policy before, Policy after) {
     this.before = before;
     this.after = after;
@@ -53,6 +58,17 @@ public final class Approvals {
     // No real name has a star, so the stand-ins cannot be declared.
     is.purposes().names().forEach(name -> purposes.add(name + ".*"));
     purposes.add(Names.STAR);
+    for (int known = -1; asksConsent() && known < onAggregates.size(); ) {
+      known = onAggregates.size();
+      was.declassifiers()
+          .forEach(
+              (name, release) -> {
+                if (was.subjects().find(name).isPresent()
+                    || !Collections.disjoint(release.remove(), onAggregates)) {
+                  onAggregates.addAll(release.add());
+                }
+              });
+    }
   }
 
   /**
@@ -104,13 +120,15 @@ public final class Approvals {
       return;
     }
     Predicate<String> opened = purpose -> is.permits(name, purpose) && !was.permits(name, purpose);
-    purposesThat(opened).ifPresent(list -> ask(old.owner(), name + " may now go to " + list));
+    purposesThat(opened)
+        .ifPresent(list -> askOwnersOf(List.of(name), name + " may now go to " + list));
     for (String raw : declassifiedInto(name)) {
       purposesThat(opened.and(purpose -> !was.permits(raw, purpose) || isCombined(raw)))
           .ifPresent(list -> askAboutDeclassified(raw, name, list));
     }
     purposesThat(opened.negate().and(purpose -> old.bars(purpose) && !now.bars(purpose)))
-        .ifPresent(list -> ask(old.owner(), "the rule of " + name + " no longer bars " + list));
+        .ifPresent(
+            list -> askOwnersOf(List.of(name), "the rule of " + name + " no longer bars " + list));
   }
 
   private void combination(Rule.Combination old) {
@@ -428,8 +446,9 @@ public final class Approvals {
 
   /** A category that the policy in force lacks is in no label yet, so it needs nobody. */
   private void askOwnersOf(List<String> categories, String reason) {
-    categories.forEach(
-        name -> was.categories().find(name).ifPresent(rule -> ask(rule.owner(), reason)));
+    boolean freesAggregates = !Collections.disjoint(onAggregates, categories);
+    (freesAggregates ? was.categories().names() : categories)
+        .forEach(name -> was.categories().find(name).ifPresent(rule -> ask(rule.owner(), reason)));
   }
 
   private void ask(String owner, String reason) {
