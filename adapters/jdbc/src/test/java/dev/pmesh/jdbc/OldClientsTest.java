@@ -109,4 +109,17 @@ class OldClientsTest extends OnOwnDatabase {
     assertBlocked(() -> site.ask("ads", read));
     assertThat(site.ask("matcher", "SELECT id FROM noted").rows()).containsOnly("1", "2");
   }
+
+  @Test
+  void aTableIsRestoredWithItsForeignKey() throws Exception {
+    site.admin("ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES members ON DELETE CASCADE");
+    site.mesh.apply(Site.POLICY + "  notes: []\n");
+    site.write("INSERT INTO notes (id) VALUES (1), (2)");
+    succeed(manual("Dump one table"));
+    succeed(manual("Restore that"));
+    enrol();
+
+    site.write("DELETE FROM members WHERE id = 1");
+    assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("2");
+  }
 }
