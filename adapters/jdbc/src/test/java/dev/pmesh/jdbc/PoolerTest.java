@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.tls.Role;
@@ -10,7 +11,10 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +85,38 @@ class PoolerTest extends OnDatabase {
     assertThat(site.admin("SELECT id FROM notes")).containsExactly("1");
     assertThat(site.labelOf("notes", 1)).contains("religion");
     assertThat(site.labelOf("t_posts", 1)).contains("religion");
+  }
+
+  @Test
+  void aCommitWithNoTimeoutEndsIfNoStandbyConfirmsIt() throws Exception {
+    try (Connection connection = guarded.getConnection()) {
+      Callable<List<String>> write =
+          () -> {
+            try (Scope zone = site.enter("app")) {
+              return Site.run(
+                  connection,
+                  "INSERT INTO notes (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 1");
+            }
+          };
+      write.call();
+      try {
+
+        Future<?> waiting =
+            site.inBackground(
+                () -> {
+                  while (true) {
+                    write.call();
+                  }
+                });
+        site.admin("ALTER SYSTEM SET synchronous_standby_names = 'dead'");
+        site.admin("SELECT pg_reload_conf()");
+        Site.patiently().atMost(Duration.ofMinutes(2)).until(waiting::isDone);
+        assertThatThrownBy(waiting::get).cause().hasFieldOrPropertyWithValue("SQLState", "40003");
+      } finally {
+        site.admin("ALTER SYSTEM RESET synchronous_standby_names");
+        site.admin("SELECT pg_reload_conf()");
+      }
+    }
   }
 
   @Test

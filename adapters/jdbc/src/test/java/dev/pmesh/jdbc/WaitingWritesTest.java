@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,5 +41,18 @@ class WaitingWritesTest extends OnDatabase {
       copier.commit();
     }
     return waiter;
+  }
+
+  @Test
+  void aWriteThatWaitsForItsTableHoldsUpNoTightening() throws Exception {
+    site.write("INSERT INTO ads_picks VALUES (1, '')", "location");
+    Future<?> write;
+    try (Connection migration = site.lock("LOCK ads_picks IN SHARE MODE")) {
+      write = site.waiting(() -> site.write("INSERT INTO ads_picks VALUES (2, '')", "location"));
+      Future<?> fence = site.mesh.applyAsync(Site.TIGHTER);
+      Site.patiently().until(fence::isDone);
+    }
+    assertThatThrownBy(write::get).hasCauseInstanceOf(BlockedException.class);
+    assertThat(site.admin("SELECT id FROM ads_picks")).containsExactly("1");
   }
 }

@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Commit {
   private static final Logger log = LoggerFactory.getLogger(Commit.class);
   private static final int GRACE_MILLIS = (int) ShortWrite.LIFE.toMillis();
+  private static final int STALLED_MILLIS = 5_000;
   private static final String WAITS = "SELECT 1 FROM pg_locks WHERE pid = ? AND NOT granted";
 
   private final Connection physical;
@@ -37,7 +39,10 @@ final class Commit {
 
   void run(PreparedStatement bound, int timeoutSeconds) throws SQLException {
     bound.setQueryTimeout(0);
-    TimerTask timeout = timeoutSeconds > 0 ? later(1000L * timeoutSeconds, this::stop) : null;
+    TimerTask timeout =
+        timeoutSeconds > 0
+            ? later(1000L * timeoutSeconds, this::stop)
+            : GuardRole.isPooled(physical) ? later(STALLED_MILLIS, this::endIfStalled) : null;
     try {
       bound.execute();
       Queries.requireReplicated(bound.getWarnings());
@@ -84,6 +89,15 @@ final class Commit {
     return cut;
   }
 
+  /** Behind a pooler the guard does not know its process, and so cannot see what that waits for. */
+  private synchronized void endIfStalled() {
+    if (!over && database.isStalled()) {
+      interrupt(false);
+    } else if (!over) {
+      later(STALLED_MILLIS, this::endIfStalled);
+    }
+  }
+
   private synchronized void stop() {
     if (!over) {
       later(GRACE_MILLIS, () -> interrupt(false));
@@ -93,7 +107,7 @@ final class Commit {
     }
   }
 
-  private boolean waitsForALock() {
+  boolean waitsForALock() {
     try {
       return !database.spare().run(WAITS, driver.getBackendPID()).isEmpty();
     } catch (SQLException e) {

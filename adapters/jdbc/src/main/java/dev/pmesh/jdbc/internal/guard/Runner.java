@@ -277,6 +277,11 @@ final class Runner {
     return statement;
   }
 
+  boolean commitWaitsForALock() {
+    Commit commit = committing;
+    return commit != null && commit.waitsForALock();
+  }
+
   void cancel() throws SQLException {
     Statement statement = running;
     Commit commit = committing;

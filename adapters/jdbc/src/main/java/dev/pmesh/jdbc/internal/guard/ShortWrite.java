@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
@@ -13,6 +14,7 @@ import dev.pmesh.policy.Policy;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link ShortPlan}. It is in flight until it is told how the statement ended. */
@@ -34,6 +36,7 @@ final class ShortWrite {
   private final Transfer transfer;
 
   private final Object[] own;
+  private volatile boolean over;
 
   private ShortWrite(
       Readers readers,
@@ -86,6 +89,7 @@ final class ShortWrite {
   /** Call with the guard's columns once the rows are committed. It delivers the result. */
   @CanIgnoreReturnValue
   Clearance committed(String written, @Nullable String position) throws SQLException {
+    over = true;
     database.lastCommit().note(position);
 
     RowLabels labels = new RowLabels(plan.footprint());
@@ -125,13 +129,31 @@ final class ShortWrite {
     plan.countOwnRows(readers.gate(), label);
   }
 
+  /**
+   * Keeps it from holding up a fence while it waits for a lock on its table, which no timeout of
+   * its own covers. Past its deadline it can only fail, and is then checked anew.
+   */
+  void leaveFenceWhile(BooleanSupplier waitsForALock) {
+    transfer.onForbidden(
+        () -> {
+          do {
+            Uninterruptibles.sleepUninterruptibly(LIFE);
+          } while (!over && !waitsForALock.getAsBoolean());
+          if (!over) {
+            transfer.close();
+          }
+        });
+  }
+
   void metNoRow() {
+    over = true;
     transfer.close();
   }
 
   /** Gives whether only an assumption has failed, so that a transaction may well succeed. */
   @CanIgnoreReturnValue
   boolean failed(SQLException error) {
+    over = true;
     Deadline.close(List.of(transfer), Deadline.isOutcomeUnknown(error) ? LINGER.toNanos() : 0);
     if (Stop.of(error) == Stop.LATE) {
       database.clock().forget();

@@ -107,6 +107,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     if (write == null) {
       return null;
     }
+    write.leaveFenceWhile(runner::commitWaitsForALock);
     ResultSet row;
     try {
       row = runner.commit(sql, parameters, own.apply(write.own())).getResultSet();

@@ -265,6 +265,11 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Whether no standby has confirmed a commit for some time. */
+  public boolean isStalled() {
+    return stall.isOn();
+  }
+
   /** False where {@link #noteWrite} may wait or fail. */
   public boolean tryNoteWrite() {
     if (!written) {

@@ -158,6 +158,10 @@ public final class GuardRole {
     }
   }
 
+  public static boolean isPooled(Connection taken) {
+    return SharedSession.behind(taken) != null;
+  }
+
   /** For a description or a call for metadata, whose SQL the driver sends by itself. */
   public static <T> T during(Connection taken, Work<T> work) throws SQLException {
     SharedSession shared = SharedSession.behind(taken);
