@@ -19,6 +19,6 @@ A listed table is enrolled and reopened in one transaction, so its clients see n
 
 The first form of the trigger had a branch of its own for such writes, which skipped the handling of rows that come back with labels. They now count as declared public.
 
-## What remains
+## What that missed
 
-Those clients hold no lease, so a tightening reaches them only with the next enrolment. One that copies a labelled row into another gives the copy only the table's source.
+Those clients hold no lease, so [a fence passed them by](bugs/open-tables-unfenced.md). And the source alone [was too weak for their copies](bugs/open-table-copy-drops-label.md).

@@ -56,4 +56,4 @@ An insert gains since the triggers' condition, which the server parses for each 
 
 ## What remains
 
-A declaration covers any rewrite of its table while it lasts, also another session's.
+See [declaration-covers-others](bugs/declaration-covers-others.md) and [replaced-default-unseen](bugs/replaced-default-unseen.md).

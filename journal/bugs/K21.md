@@ -25,3 +25,6 @@ Each failed without the fix. So did `conflictHasWhatTheLocksHolderReadAfterLocki
 How long a statement waits is timing, and no label can be on it. A holder that learns a secret elsewhere, and then keeps its lock or not, makes no further call on that connection in the world
 where it keeps it. To label that, every rise of a zone would have to wait for a write to each database in which the zone has a transaction, and a zone's label must rise without failing or waiting.
 `OpenLeaksTest.timeoutHasWhatTheLocksHolderLearnedElsewhere` shows it. A 40001 for a new stamp may come from any table's floor, so it would need one label for the whole database.
+
+To give each timeout all that the table's writers may hold was weighed too. Carriers may hold anything, so one timeout or `SKIP LOCKED` would give a request every category, and it would write them to its next row for good.
+To raise the lock label from a timer, soon after the zone's rise, leaves the same leak to `NOWAIT`.

@@ -15,9 +15,11 @@ It is a tombstone under the key's hash less 1, since the transaction may hold th
 transaction that labels the rows deletes the pledges. A pledge waits for no row.
 
 **What is left.** If the pledge cannot be written, the process has died or lost its database before anything of the decision was stored. A commit would have
-stored nothing either, so the rows are the same whichever end was chosen. The exception is a pledge that waits over a second for a lock on the guard's own tables. The rollback then goes on, and the end of the process can lose the label.
-Waiting longer would not help: a commit would have gone through, and the rollback has nowhere else to store anything. The expected failure
-`IndirectLabelsTest.rollbackBehindALockOnTheTombstonesLabelsItsRowsThoughItsGuardEnds` shows it.
+stored nothing either, so the rows are the same whichever end was chosen.
+
+**Behind a lock on the guard's own tables** that was not so. The pledge gave up after a second, where a commit went through, so a row that was missing and public told of a rollback. Waiting longer would not help, as the rollback has nowhere else to store anything.
+So a commit whose label has risen now first tries the pledge's locks, on the spare connection, and fails with 55P03 where a pledge would. That costs it one round trip. The row can still lack the label, but is then the same whichever end was chosen.
+The expected failure asked for the label. `IndirectLabelsTest.commitBehindALockThatStopsARollbacksPledgeLeavesTheSameRows` replaces it.
 
 **Behind a migration.** For a table with purposes the pledge first reads the rows' labels, and gave up if a waiting migration kept it from that. It now pledges all the same, and
 one table's lock no longer stops the pledges of others. A row that may not hold the label together with its own then reaches nobody until it is corrected.

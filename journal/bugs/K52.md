@@ -23,7 +23,7 @@ named like one of those words. Two tests that named a function which reads a fai
 **Test.** `PureFunctionsTest`, with 17 ways to read and 7 pure bodies. Its first case is the former expected failure; the others were not run without the fix.
 `FilledColumnsTest.aFunctionIsJudgedAsItWasWhenItFilledTheColumn` and `aPureFunctionCanBeDroppedOnceItHasFilledTheColumn` have the past. `aFunctionThatFilledAColumnWithNoRecordOfItsTextIsRefused` fails at 87e1fe6a.
 
-## Given up
+## Functions in C
 
-An immutable function in C has no text in the database, and runs with the server's own rights, so neither reading it nor a role can show what it does.
-The only safe rule refuses all extensions that the guard does not list, which is what happens until an owner names one. It has no test, as it needs a compiled extension.
+One has no text in the database, and runs with the server's own rights, so neither reading it nor a role can show what it does. An immutable one was taken on the policy's word, and `crosstab` under another name ran any query.
+It must now belong to one of PostgreSQL's own extensions that the guard lists. So other extensions' functions cannot be named any more. The test is `PureFunctionsTest.functionInCIsUsedOnlyIfItsExtensionIsKnown`.

@@ -31,3 +31,11 @@ A statement of one row pays for both. Three runs each in `psql`, alternating wit
 And a transaction above `READ COMMITTED` whose snapshot is older than an erasure, and whose first insert is later, does not see her key. It is like a write of hers that a service sends late.
 
 **Test.** `WithdrawnMembersTest.rowsWithNoLabelCloseTheirTableOnlyIfTheyBringHerBack`, `RestoredTablesTest.erasedMembersStayOutOfReachUntilTheyAreErasedAgain`, `RollbackRecoveryTest.baseBackupIsRefusedUntilErasuresAreRepeated` and `ConsentCommandsTest`.
+
+## Open tables
+
+A whole dump now brings no table back open. The schema has a materialized view, which a restore refreshes last of all, and that closes them. One under `subjects` opens again only after its erasures are repeated. So a dump undoes no tightening either.
+Old clients are turned away from the restore until `sql enrol`. The test is `OldClientsTest.aDumpBringsNoTableBackOpenBeforeItsErasuresAreRepeated`.
+
+**Still open** are one table's dump, a copy of the files, and the time that a restore takes. One table's dump has nothing that runs after its own row security is back. A tripwire in a policy would run before or after that by the order of names, and could record it wrongly.
+A copy of the files runs nothing. To keep every table under `subjects` closed would end all three, and also any erasure during an adoption. `OpenAdoptionBugsTest` shows the first.
