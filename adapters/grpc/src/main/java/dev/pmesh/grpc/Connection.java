@@ -1,6 +1,7 @@
 package dev.pmesh.grpc;
 
 import dev.pmesh.enforcer.exits.Outlet;
+import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
@@ -36,6 +37,7 @@ final class Connection {
   private static final Attributes.Key<Connection> KEY = Attributes.Key.create("pmesh-connection");
 
   private final Channel channel;
+  private final @Nullable TimedWrites timed;
 
   private @Nullable Outlet outlet;
 
@@ -45,6 +47,11 @@ final class Connection {
   private Connection(Channel channel) {
     this.channel = channel;
     Revoked.closeWithItsEngine(channel);
+    this.timed = JavaAgent.isAbsent() ? new TimedWrites() : null;
+    if (timed != null) {
+      channel.pipeline().addFirst(timed);
+      outlet = timed.outlet;
+    }
   }
 
   static Connection of(Attributes transport) {
@@ -81,7 +88,17 @@ final class Connection {
 
   /** Runs the action once everything queued so far is with the kernel, or dropped. */
   void flush(Runnable then) {
-    atSocket(socket -> socket.writeAndFlush(Unpooled.EMPTY_BUFFER), then);
+    atSocket(
+        socket -> {
+          ChannelFuture taken = socket.write(Unpooled.EMPTY_BUFFER);
+          if (timed == null) {
+            socket.flush();
+          } else {
+            timed.flush(socket);
+          }
+          return taken;
+        },
+        then);
   }
 
   /** Acts from the first handler, so that TLS and HTTP/2 have no say. */

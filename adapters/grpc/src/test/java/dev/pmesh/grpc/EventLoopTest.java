@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ServerServiceDefinition;
@@ -192,5 +193,25 @@ class EventLoopTest extends MeshFixture {
     cpu += 900_000_000;
     assertThat(headroom.isLeft(nanos, cpu)).isFalse();
     assertThat(headroom.isLeft(nanos + 10_000_000, cpu)).isTrue();
+  }
+
+  @Test
+  void anObservedFlowsFirstSendHoldsTheLoopUntilItGivesUp() throws Exception {
+    mesh.apply(POLICY.replace("  ads: {", "  ads: {observe: true, "));
+    Channel channel = connect(profiles, ads, Rig.answering(request -> "got"));
+    Rig.Inbox inbox = new Rig.Inbox();
+    mesh.stallAudit();
+    try (Scope scope = profiles.enter("entry", religion)) {
+      LOOP.executor()
+          .submit(
+              () ->
+                  ClientCalls.asyncUnaryCall(
+                      channel.newCall(Rig.UNARY, CallOptions.DEFAULT), "faith", inbox))
+          .get();
+    }
+    mesh.restoreAudit();
+    await().atMost(PATIENCE).until(inbox::ended);
+    ExpectedFailure.of(
+        "first-send-blocks-loop", () -> assertThat(inbox.messages).containsExactly("got"));
   }
 }

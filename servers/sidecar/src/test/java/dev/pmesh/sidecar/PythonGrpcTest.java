@@ -3,12 +3,14 @@ package dev.pmesh.sidecar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.grpc.MeshGrpc;
 import dev.pmesh.sidecar.program.Owner;
 import io.grpc.CallOptions;
@@ -16,13 +18,16 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Python's gRPC as a server and as a client, between Java services. */
 class PythonGrpcTest extends Scenario {
@@ -184,5 +189,36 @@ class PythonGrpcTest extends Scenario {
     sidecar.proxy(0, Map.of(), Map.of("model", List.of("127.0.0.1:" + front)));
     program.tell(sidecar.environment().get("HTTP_PROXY"));
     assertThat(program.line()).isEqualTo("12000");
+  }
+
+  @Test
+  void aCallThatWaitsForItsProgramHasNoTimerThatAPauseWouldSetOff() throws Exception {
+    Channel model = start("model", rig.sidecar(mesh, "model"));
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    try (Scope scope = gateway.enter("faith")) {
+      ClientCall<String, String> call =
+          model.newCall(Rig.STREAM, CallOptions.DEFAULT.withWaitForReady());
+      call.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onMessage(String message) {
+              reply.complete(message);
+            }
+          },
+          new Metadata());
+      call.request(1);
+      call.sendMessage("quaker");
+      assertThat(reply.get()).isEqualTo("QUAKER");
+
+      var open =
+          (Set<?>)
+              ReflectionSupport.tryToReadFieldValue(HandOver.class.getDeclaredField("OPEN"), null)
+                  .get();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> assertThat(open).isNotEmpty().extracting("timer").containsOnlyNulls());
+      call.cancel("done", null);
+    }
   }
 }

@@ -69,6 +69,9 @@ public final class HandOver implements AutoCloseable {
   private boolean closed;
   private boolean slow;
 
+  /** Whether it would rest, but nobody is known yet to see its writes. */
+  private boolean unwatched;
+
   /** Writes under way, which need the timer. A hand-over that never rests counts as one. */
   private int writes;
 
@@ -103,8 +106,11 @@ public final class HandOver implements AutoCloseable {
    */
   public static HandOver resting(
       Gate gate, Zone zone, Label label, Target target, Consumer<HandOver> abort) {
-    // Only the agent sees each write.
-    return new HandOver(gate, zone, label, target, abort, JavaAgent.isAbsent() ? 1 : 0).start();
+    // Only the agent sees each write, or an outlet that is told of them.
+    boolean unwatched = JavaAgent.isAbsent();
+    HandOver handOver = new HandOver(gate, zone, label, target, abort, unwatched ? 1 : 0);
+    handOver.unwatched = unwatched;
+    return handOver.start();
   }
 
   /** One that an adapter has denied by a rule of its own. */
@@ -244,6 +250,10 @@ public final class HandOver implements AutoCloseable {
     if (!closed && !outlets.contains(outlet)) {
       outlets = ImmutableList.<Outlet>builder().addAll(outlets).add(outlet).build();
       outlet.add(this);
+      if (unwatched && outlet.isTold()) {
+        unwatched = false;
+        rest();
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outlet {
   private static final int FEW = 4;
 
+  private final boolean told;
   private final Set<HandOver> handOvers = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable Survey> survey = new AtomicReference<>();
 
@@ -33,6 +34,26 @@ public final class Outlet {
     Survey(Term term) {
       this.term = term;
     }
+  }
+
+  public Outlet() {
+    this(false);
+  }
+
+  private Outlet(boolean told) {
+    this.told = told;
+  }
+
+  /**
+   * One that needs no agent, as its owner makes each write under {@link #wakeAll} or {@link
+   * #wakeEach}. All outlets of its hand-overs must be such.
+   */
+  public static Outlet toldOfWrites() {
+    return new Outlet(true);
+  }
+
+  boolean isTold() {
+    return told;
   }
 
   /** Adds one of the JDK's socket channels or one of Netty's channels, before it has any data. */
@@ -52,7 +73,12 @@ public final class Outlet {
     handOvers.remove(handOver);
   }
 
-  private @Nullable Runnable wakeAll() throws IOException {
+  /**
+   * Sets the timers for a write that does not wait, and gives what ends them, if any.
+   *
+   * @throws IOException if the write must not be made
+   */
+  public @Nullable Runnable wakeAll() throws IOException {
     if (handOvers.size() <= FEW || !KernelTimer.AVAILABLE) {
       return handOvers.isEmpty() ? null : wakeEach();
     }
@@ -78,7 +104,8 @@ public final class Outlet {
     return rest;
   }
 
-  private Runnable wakeEach() throws IOException {
+  /** The same for a write that may take long. These timers move on with the lease. */
+  public Runnable wakeEach() throws IOException {
     List<HandOver> woken = new ArrayList<>();
     Runnable rest = () -> woken.forEach(HandOver::rest);
     for (HandOver handOver : handOvers) {
