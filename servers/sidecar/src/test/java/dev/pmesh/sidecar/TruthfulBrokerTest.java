@@ -497,4 +497,12 @@ class TruthfulBrokerTest extends BrokerScenario {
         """;
     assertThat(python("model", script, topic).lines()).containsExactly("sent", "sent", "True");
   }
+
+  @Test
+  void aPartIsSkippedOnceAnotherInstanceWasClearedForTheOther() throws Exception {
+    String key = "cleared/" + mesh.policy().idsSetAside() + "/peers/sent/0/ads";
+    assertThat(mesh.registry().compareAndSet(key, null, mesh.label("city").encode())).isTrue();
+    String topic = topicWith("birth", "town");
+    assertThat(next(consumer(broker.behind(rig.sidecar(mesh, "ads")), topic))).isEqualTo("town");
+  }
 }

@@ -1,5 +1,7 @@
 package dev.pmesh.sidecar.program;
 
+import static dev.pmesh.protocol.internal.link.Combinations.kindOf;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
@@ -9,6 +11,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.link.Combinations;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -119,11 +122,6 @@ final class Intake implements AutoCloseable {
     return new View(new Held());
   }
 
-  /** Each member's consent is checked with her own data, and not with what came before it. */
-  private static Label kindOf(Label label) {
-    return label.apartFromConsent();
-  }
-
   private void recall() {
     if (past != null && !knowsThePast && isStateless()) {
       Past.Entry earlier = past.read();
@@ -138,6 +136,8 @@ final class Intake implements AutoCloseable {
   private @Nullable Denial admitNew(Held own, Zone zone, Label label) {
     Label judged = gate.letsThrough(gate.policy(), label, program) ? clash(own, label) : label;
     Denial denial = judged == null ? null : gate.trySend(zone, judged, program);
+    // Another instance may just have been cleared for the other part.
+    denial = denial != null ? denial : gate.tryEntrust(label, program);
     if (denial != null) {
       return denial;
     }
@@ -169,15 +169,7 @@ final class Intake implements AutoCloseable {
     Destination service = gate.self().under(gate.policy());
     Label held =
         own.admitted.join(withNoToken.admitted).join(gate.heldBy(program)).join(gate.floor());
-    // What a tightening has forbidden by itself is no reason to withhold something else.
-    Label permitted =
-        Label.joinAll(
-            held.withoutSubjects().parts().stream()
-                .map(Intake::kindOf)
-                .filter(service::letsThrough)
-                .toList());
-    Label both = permitted.join(kind);
-    return permitted.covers(kind) || service.letsThrough(both) ? null : both;
+    return Combinations.completed(service, held, label);
   }
 
   /** Keeps the program's entry from being pushed out, and writes it again after a restore. */

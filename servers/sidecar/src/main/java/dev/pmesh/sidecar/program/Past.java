@@ -114,7 +114,7 @@ final class Past {
 
   /** Returns once the roots have at least these labels. */
   void raise(Label all, Label withNoToken) {
-    change(old -> old.with(old.firstVersion, all.withoutSubjects(), withNoToken.withoutSubjects()));
+    change(old -> old.with(old.firstVersion, all.anonymous(), withNoToken.anonymous()));
   }
 
   /** For a name that has passed to a new program. */

@@ -7,7 +7,6 @@ import dev.pmesh.kafka.internal.state.Changelog.Change;
 import dev.pmesh.kafka.internal.state.Entries.Entry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Subjects;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -62,7 +61,7 @@ final class Erasures {
   }
 
   private static Entry removed(Entry entry) {
-    return new Entry(entry.label().about(Subjects.NOBODY), null);
+    return new Entry(entry.label().apartFromConsent(), null);
   }
 
   /** A tombstone that is blocked would fail the write that it goes with. */

@@ -2,7 +2,6 @@ package dev.pmesh.protocol.internal.link;
 
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Subjects;
 import org.jspecify.annotations.Nullable;
 
 /** A place with no enforcer may put together whatever it has been sent. */
@@ -11,7 +10,7 @@ public final class Combinations {
 
   /** Each member's consent is checked with her own data, and not with what came before it. */
   public static Label kindOf(Label label) {
-    return label.about(Subjects.NOBODY);
+    return label.apartFromConsent();
   }
 
   /** The forbidden combination that a label would complete with what a place holds, if any. */
