@@ -197,7 +197,19 @@ class EventLoopTest extends MeshFixture {
 
   @Test
   void anObservedFlowsFirstSendHoldsTheLoopUntilItGivesUp() throws Exception {
-    mesh.apply(POLICY.replace("  ads: {", "  ads: {observe: true, "));
+    mesh.apply(
+        """
+        purposes: [matchmaking, ads]
+        categories:
+          religion: {owner: privacy, allow: [matchmaking]}
+          segment: {owner: privacy, allow: ["*"]}
+        destinations:
+          profiles: {kind: service, carrier: true}
+          ads: {kind: service, purposes: [ads], observe: true}
+          legacy: {kind: sink, purposes: [matchmaking]}
+          banner: {kind: sink, purposes: [ads]}
+        sources: {entry: [], legacy: [segment], banner: []}
+        """);
     Channel channel = connect(profiles, ads, Rig.answering(request -> "got"));
     Rig.Inbox inbox = new Rig.Inbox();
     mesh.stallAudit();
