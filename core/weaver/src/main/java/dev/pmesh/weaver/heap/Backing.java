@@ -133,7 +133,9 @@ final class Backing {
     this.keepsKeys = ofJdk && !type.getName().contains("EntrySet");
     this.entry = Map.Entry.class.isAssignableFrom(type);
 
-    Field field = inert || hashTable ? null : linkOf(base, container);
+    // Such as a client's compressor, which keeps nothing itself and writes to its caller's buffer.
+    boolean relays = Flushable.class.isAssignableFrom(base) && Keeping.mayBeStamped(base.getName());
+    Field field = hashTable || (inert && !relays) ? null : linkOf(base, container && !inert);
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
     this.arrays =
         fieldsOf(ofJdk || inert ? Object.class : base).stream()
@@ -190,6 +192,7 @@ final class Backing {
                     || (leadsToContents(field) && (container || isAnOutput(field))))
         .min(
             Comparator.comparing((Field field) -> !field.getName().startsWith("this$"))
+                .thenComparing(field -> !leadsToTheWhole(field))
                 .thenComparing(field -> !isAnOutput(field))
                 .thenComparing(field -> !field.getName().equals("ownerDocument")))
         .orElse(null);
@@ -313,9 +316,9 @@ final class Backing {
   void write(Object holder, Site site) {
     Backing backing = this;
     Object each = holder;
-    for (int depth = 1; !backing.inert; depth++) {
+    for (int depth = 1; ; depth++) {
       Object next = depth < MAX_DEPTH ? backing.next(each) : null;
-      if (next == null || !backing.ofJdk || !backing.container) {
+      if (!backing.inert && (next == null || !backing.ofJdk || !backing.container)) {
         if (backing.entry) {
           Memory.LINKED.watch(ENTRY_VALUE);
         }

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Treatment;
+import java.io.Flushable;
 import java.lang.reflect.Proxy;
 import java.util.Queue;
 import java.util.regex.Pattern;
@@ -17,7 +18,8 @@ final class Keeping {
   private static final Pattern OF_JDK = Pattern.compile("(javax?|jdk|sun|com.sun)[./].*");
   private static final Pattern SETS = Pattern.compile("set[A-Z].*");
   private static final Pattern GETS = Pattern.compile("get[A-Z].*|toString");
-  private static final Pattern FILLS = Pattern.compile("(write|set|add)[A-Z].*");
+  private static final Pattern FILLS =
+      Pattern.compile("(write|append|print|set|add)(ln|f|[A-Z].*)?");
   private static final Pattern COUNTS = Pattern.compile("availablePermits|drainPermits|toString");
   private static final Pattern TAKES_DATA =
       Pattern.compile(
@@ -60,6 +62,9 @@ final class Keeping {
       return null;
     }
     boolean ofJdk = OF_JDK.matcher(type.getName()).matches();
+    if (!ofJdk && Flushable.class.isAssignableFrom(type) && !Role.BUFFER.covers(type)) {
+      return call.isNamed(FILLS) ? relaying(call) : backing.reading;
+    }
     // What can be closed is a connection or a stream, and passes on all but its settings.
     Pattern stores = ofJdk || AutoCloseable.class.isAssignableFrom(type) ? SETS : Effects.STORES;
     if (Role.BUFFER.covers(type)
@@ -68,6 +73,13 @@ final class Keeping {
       return stamping(call, backing);
     }
     return !ofJdk || call.isNamed(GETS) ? backing.reading : null;
+  }
+
+  private static Effect relaying(Call call) {
+    return (stream, first, last) -> {
+      Backing.writeThrough(stream, call);
+      return null;
+    };
   }
 
   private static Effect stamping(Call call, Backing backing) {

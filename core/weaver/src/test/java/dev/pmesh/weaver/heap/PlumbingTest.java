@@ -8,12 +8,14 @@ import ch.qos.logback.classic.LoggerContext;
 import com.google.common.collect.Interners;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.channels.Channels;
@@ -26,6 +28,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLParameters;
 import javax.xml.parsers.DocumentBuilderFactory;
+import net.jpountz.lz4.LZ4BlockOutputStream;
 import org.apache.kafka.common.utils.internals.CopyOnWriteMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +88,19 @@ class PlumbingTest extends PlacesFixture {
     request(() -> channel.write(UTF_8.encode(readReligion())));
     assertRaises(printed::size);
     assertRaises(written::size);
+  }
+
+  @Test
+  void aBufferBehindAClientsStream() throws Exception {
+    ByteBuf direct = Unpooled.directBuffer();
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    var plain = new ByteBufOutputStream(direct);
+    var packer = new BufferedOutputStream(new LZ4BlockOutputStream(packed));
+    assertDoesNotRaise(() -> List.of(direct.toString(UTF_8), packed.size()));
+    request(() -> plain.writeUTF(readReligion()));
+    request(() -> packer.write(readReligion().getBytes(UTF_8)));
+    assertRaises(() -> direct.toString(UTF_8));
+    assertRaises(packed::size);
   }
 
   @Test
