@@ -16,7 +16,10 @@
 | Wrap the whole message | Brokers and members with no sidecar parse it. They ignore what follows it. |
 | Label every message | Each rebalance would give a stateless program's requests the whole program's label. |
 
-**Cost.** That last does happen between instances with a sticky assignor or Streams. Names of topics and clients have no label, and an assignor of your own in a Java service sees such data unchecked.
+The first version also labelled the data of Kafka's own assignors. A tester showed that after one member's withdrawal, Streams lost its own subscription and shut down.
+Those assignors make their data of partitions, offsets and settings, so it now passes as topics do. They are known by their protocols' names.
+
+**Cost.** An assignor of your own loses its data while its program may send nothing. Names of topics and clients have no label, nor has data under a stock assignor's name, and an assignor of your own in a Java service sees all data unchecked.
 
 **Test.** `GroupMessagesTest`.
 

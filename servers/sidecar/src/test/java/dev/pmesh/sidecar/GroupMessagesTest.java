@@ -23,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,7 +64,7 @@ class GroupMessagesTest extends BrokerScenario {
 
     @Override
     public String name() {
-      return "gossip";
+      return member.protocol;
     }
   }
 
@@ -71,6 +72,7 @@ class GroupMessagesTest extends BrokerScenario {
   private final class Member {
     final String address;
     final List<String> heard = new ArrayList<>();
+    String protocol = "gossip";
     String says = "";
     KafkaConsumer<String, String> consumer;
 
@@ -161,5 +163,21 @@ class GroupMessagesTest extends BrokerScenario {
     assertThat(String.join("", Set.copyOf(listener.heard))).isEqualTo(heard);
     assertThat(listener.send()).isEqualTo("sent " + label);
     assertThat(blockedDestinations().contains("ads")).isEqualTo(service.equals("ads"));
+  }
+
+  @Test
+  void kafkasOwnAssignorsKeepTheirDataThoughTheProgramMaySendNothing() throws Exception {
+    Member member = new Member("scorer");
+    String faiths = topicWith("faith");
+    member.join(faiths, faiths);
+    until(() -> member.isAssigned() && member.says.equals("faith"));
+    mesh.apply(TIGHTER);
+
+    member.protocol = "stream";
+    member.says = "tasks";
+    String topic = broker.topic("shared");
+    member.join(topic, topic);
+    until(member::isAssigned);
+    assertThat(member.heard).containsSequence("tasks", "tasks");
   }
 }

@@ -1,5 +1,6 @@
 package dev.pmesh.sidecar.kafka;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.Zone;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupMessages {
   private static final byte[] MARK = "pmesh/1".getBytes(StandardCharsets.US_ASCII);
   private static final int TRAILER_BYTES = Integer.BYTES + MARK.length;
+
+  /** Kafka's own assignors make their data of partitions and offsets, and Streams needs it. */
+  private static final Set<String> STOCK = Set.of("sticky", "cooperative-sticky", "stream");
 
   private final Notes notes;
 
@@ -81,9 +85,11 @@ final class GroupMessages {
   /** Labels the messages of a JoinGroup or SyncGroup request. */
   void seal(ApiMessage request) {
     if (request instanceof JoinGroupRequestData join) {
-      join.protocols()
+      join.protocols().stream()
+          .filter(each -> !STOCK.contains(each.name()))
           .forEach(each -> each.setMetadata(sealed(Kind.SUBSCRIPTION, each.metadata())));
-    } else if (request instanceof SyncGroupRequestData sync) {
+    } else if (request instanceof SyncGroupRequestData sync
+        && !STOCK.contains(Strings.nullToEmpty(sync.protocolName()))) {
       sync.assignments()
           .forEach(each -> each.setAssignment(sealed(Kind.ASSIGNMENT, each.assignment())));
     }
