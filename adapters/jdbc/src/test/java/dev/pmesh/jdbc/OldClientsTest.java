@@ -122,4 +122,23 @@ class OldClientsTest extends OnOwnDatabase {
     site.write("DELETE FROM members WHERE id = 1");
     assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("2");
   }
+
+  @Test
+  void aTableThatWaitsToBeClosedTakesWhatItHasAndBlocksNothing() throws SQLException {
+    String policy = Site.POLICY + "  notes: []\n  t_a: []\n";
+    site.create("CREATE TABLE t_a (id int)");
+    site.mesh.apply(opening("*", policy).replace("table, purposes: [ads]", "table, carrier: true"));
+    enrol();
+    site.write("INSERT INTO t_a VALUES (1)", "location");
+    unguarded("INSERT INTO notes (id) VALUES (1)");
+
+    site.mesh.apply(policy);
+    site.write("INSERT INTO notes (id) VALUES (2)", "location");
+    String rises = "INSERT INTO notes (id) VALUES (3)";
+    assertFails("55000", () -> site.write(rises, "religion"));
+    assertThat(unguarded("SELECT id FROM notes")).containsOnly("1", "2");
+
+    enrol();
+    assertThat(site.write(rises, "religion").rows()).containsExactly("1");
+  }
 }

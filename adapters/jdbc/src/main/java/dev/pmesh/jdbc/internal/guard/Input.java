@@ -90,6 +90,13 @@ record Input(
         || destination.letsThrough(Whose.nobodys(policy, held(policy, row)));
   }
 
+  /** The guard's copy may be lower. */
+  Label storedHighWater(Access access) throws SQLException {
+    return StoredLabel.parse(
+            access.run("SELECT high_water FROM pmesh.tables WHERE id = ?", table.id()).get(0))
+        .label();
+  }
+
   /**
    * What the table's rows would have with a label for them all, as far as it may hold them now and
    * then no longer. They are read only if the high-water label leaves room for that.
@@ -98,8 +105,7 @@ record Input(
     if (store.under(policy).carrier()) {
       return List.of();
     }
-    String most = rows.run("SELECT high_water FROM pmesh.tables WHERE id = ?", table.id()).get(0);
-    if (mayHold(policy, StoredLabel.parse(most).label().join(floor))) {
+    if (mayHold(policy, storedHighWater(rows).join(floor))) {
       return List.of();
     }
     return rows

@@ -5,7 +5,9 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.OpenTable;
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * Where the rows of a write cannot be had, their table takes the label. Use it in a transaction.
@@ -49,7 +51,8 @@ record TableLabels(Session session, Plans plans, Input whole) {
 
   /**
    * Blocks a write that an open table's sink does not admit. One that has lost its sink, and waits
-   * to be closed, takes only the labels that it has.
+   * to be closed, takes only the labels that it has. Others have to wait too: a block would make a
+   * consumer skip its record.
    */
   void raiseHighWater(Label label) throws SQLException {
     Gate gate = session.readers().gate();
@@ -62,7 +65,18 @@ record TableLabels(Session session, Plans plans, Input whole) {
           Whose.nobodys(policy, whole.held(policy, rises ? table.highWater().join(label) : label));
       Target clients = gate.target(sink).asExit();
       if (!clients.under(policy).letsThrough(all)) {
-        gate.check(all, clients, gate.self().name(), gate.zone().id());
+        // It may have been closed meanwhile.
+        plans.requireFresh(session.access(), List.of(table));
+        if (OpenTable.isListed(policy, sink)) {
+          gate.check(all, clients, gate.self().name(), gate.zone().id());
+        } else if (!whole
+            .held(policy, whole.storedHighWater(session.beside()))
+            .covers(label.anonymous())) {
+          throw new SQLException(
+              table.name()
+                  + " is open to clients with no guard, and has lost its sink: run 'pmesh sql enrol' to close it",
+              "55000");
+        }
       }
     }
     if (rises) {
