@@ -51,7 +51,7 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
         && !resumed.rules().consent().names().isEmpty()) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              ("members' choices from %s until %s are past the audit's retention. Restore a newer backup. Or stop all services, resume with --without-audit, and import all choices before you start them")
+              "members' choices from %s until %s are past the audit's retention. Restore a newer backup. Or stop all services, resume with --without-audit, and import all choices before you start them"
                   .formatted(since, Instant.ofEpochMilli(counts.keptFromMillis())))
           .asRuntimeException();
     }

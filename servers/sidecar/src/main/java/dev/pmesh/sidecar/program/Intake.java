@@ -11,7 +11,10 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.internal.link.Combinations;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Intake implements AutoCloseable {
   private static final int RENEWAL_SECONDS = 30;
+  private static final Label OF_MEMBERS = Label.PUBLIC.about(Subjects.UNKNOWN);
 
   private final Gate gate;
   private final Target program;
@@ -45,12 +49,19 @@ final class Intake implements AutoCloseable {
     /** All that was cleared for delivery, as nobody's. */
     private volatile Label admitted = Label.PUBLIC;
 
+    /** The policy's version under which the roots were told that it has members' data. */
+    private volatile long membersToldUnder;
+
     void add(Label more) {
       if (!label.covers(more)) {
         synchronized (this) {
           label = label.join(more);
         }
       }
+    }
+
+    Label toKeep() {
+      return admitted.join(label.anonymous());
     }
 
     synchronized void admit(Label kind) {
@@ -80,14 +91,18 @@ final class Intake implements AutoCloseable {
       Held own = own();
       try {
         if (past != null && !past.isCurrent()) {
-          past.raise(all.admitted, withNoToken.admitted);
+          past.raise(all.toKeep(), withNoToken.toKeep());
         }
-        if (own.admitted.covers(kindOf(label))) {
-          return null;
+        if (!own.admitted.covers(kindOf(label))) {
+          synchronized (own.admitting) {
+            Denial denial = admitNew(own, zone, label);
+            if (denial != null) {
+              return denial;
+            }
+          }
         }
-        synchronized (own.admitting) {
-          return admitNew(own, zone, label);
-        }
+        tellOfMembers(own, label);
+        return null;
       } catch (RefusedException e) {
         return gate.refuse(e.reason());
       }
@@ -95,6 +110,7 @@ final class Intake implements AutoCloseable {
 
     @Override
     public void add(Label label) {
+      tellOfMembers(own(), label);
       all.add(label);
       own().add(label);
     }
@@ -112,14 +128,47 @@ final class Intake implements AutoCloseable {
     this.gate = gate;
     this.program = gate.self().asPeer();
     this.past = past;
-    if (past != null) {
-      var unused =
-          renewals.scheduleWithFixedDelay(this::renew, 0, RENEWAL_SECONDS, TimeUnit.SECONDS);
-    }
+    recallMembers();
+    var unused = renewals.scheduleWithFixedDelay(this::renew, 0, RENEWAL_SECONDS, TimeUnit.SECONDS);
   }
 
   View newRequest() {
     return new View(new Held());
+  }
+
+  /** Neither a run's categories nor a peer's mark say that data with no category is members'. */
+  private void tellOfMembers(Held own, Label label) {
+    if (label.subjects().equals(Subjects.NOBODY)) {
+      return;
+    }
+    Policy policy = gate.lastPolicy();
+    Held kept = own == withNoToken ? withNoToken : all;
+    if (kept.membersToldUnder == policy.version() || !policy.consent().isUsed()) {
+      return;
+    }
+    if (past != null) {
+      past.raise(OF_MEMBERS, kept == withNoToken ? OF_MEMBERS : Label.PUBLIC);
+    }
+    if (!isStateless()) {
+      gate.registry().raise(membersKey(policy), OF_MEMBERS);
+    }
+    kept.membersToldUnder = policy.version();
+  }
+
+  /** A service that is not stateless has what any of its instances has had. */
+  private void recallMembers() {
+    Policy policy = gate.lastPolicy();
+    String key = membersKey(policy);
+    if (!isStateless()
+        && policy.consent().isUsed()
+        && gate.registry().labels(key).containsKey(key)) {
+      all.add(OF_MEMBERS);
+      withNoToken.add(OF_MEMBERS);
+    }
+  }
+
+  private String membersKey(Policy policy) {
+    return "sidecars/members/" + PeerMarks.SENT.key(policy, gate.self().name());
   }
 
   private void recall() {
@@ -176,8 +225,9 @@ final class Intake implements AutoCloseable {
   private void renew() {
     try {
       recall();
+      recallMembers();
       if (past != null) {
-        past.raise(all.admitted, withNoToken.admitted);
+        past.raise(all.toKeep(), withNoToken.toKeep());
       }
     } catch (RefusedException leftToTheNextTime) {
       // The roots are away.

@@ -31,7 +31,7 @@ final class Past {
   private static final int ENTRIES = 64;
 
   /**
-   * Both labels leave out their members.
+   * Both labels say only whether they have members.
    *
    * @param emptied the policy's count when it was written; a higher one has ended the run
    * @param firstVersion the policy's, under the run's first sidecar

@@ -92,11 +92,15 @@ public final class ImportCommand extends AdminCommand {
         choice ->
             choice.action() == Choice.Action.GRANT
                 && StampedChoices.isRefused(policy.choices(), choice);
-    for (Predicate<Choice> part : List.of(lifts, lifts.negate())) {
-      inBatches(choices, part, some -> commit(consent, some, outset));
-    }
+    boolean mayBeOlder = unfinished.mayBeOlder();
+    inBatches(choices, lifts, mayBeOlder ? this::leaveOut : some -> commit(consent, some, outset));
+    inBatches(choices, lifts.negate(), some -> commit(consent, some, outset));
     consent.fence(edition, new FenceNotes(output, "the choices"));
     unfinished.end();
+    if (mayBeOlder && leftOut > 0) {
+      output.note(
+          "The roots were restored, and may have lost an earlier run. If this file is newer than its members' withdrawals, run it again.");
+    }
     if (leftOut > 0) {
       output.note(
           "Grants left out, as their members may have withdrawn since the import began: "
@@ -138,6 +142,11 @@ public final class ImportCommand extends AdminCommand {
     }
     done += rows.size();
     output.progress(done, Math.max(done, total));
+  }
+
+  private void leaveOut(List<Choice> rows) {
+    leftOut += rows.stream().filter(this::isLastWord).count();
+    done += rows.size();
   }
 
   private boolean isLastWord(Choice choice) {
