@@ -10,12 +10,13 @@
 | **Wait for most wardens of each cell** | Chosen. The model holds in 1,107 states |
 
 The founding's seed lists the awaited wardens in the directory, so that a root which restarts meanwhile waits too. Each commits the position on its disk, which suspends the roots or strikes it off.
-`policy apply --resume` excuses a cell that is gone. Nothing is known to be lost then, so no database needs a vouch.
+`policy apply --resume` excuses a cell that is gone. Nothing is known to be lost then, so no database needs a vouch. No later start waits for that cell until most of its wardens have called again.
 
-Two cases wait for nobody, since there is nothing to learn:
+Three cases wait for nobody, since there is nothing to learn:
 
 - A warden that is itself a founder. Its disk went back with the log, or else it hands nothing down. So three roots that are the only cell start as fast as before.
 - A cold start in which most founders' processes have been members, as after lost elections or `add-roots`. Each commit is on one of them.
+- Two of three that rejoin by a farewell. The heir has run throughout, and knows the other's disk. The first version [missed this](bugs/root-restart-awaits-lost-cell.md).
 
 **Cost.** After a power cut, leases wait for two wardens of every cell, and for an admin if a cell is gone.
 

@@ -9,8 +9,10 @@ import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.admin.CellRetirement;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.RootState;
@@ -93,6 +95,34 @@ class LostSpanTest extends Restores {
       var request = CommitRequest.newBuilder().setChange(AdminClient.change(Policies.CONSENTING));
       plane.admin.apply(request.setResume(true).setWithoutAudit(true).build(), step -> {});
       assertThat(plane.admin.status().getSuspended()).isFalse();
+    }
+  }
+
+  @Test
+  void aResumeGoesOnWithoutASilentCellAndTakesItsWithdrawalsWhenItReturns() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(Policies.CONSENTING);
+      List<String> extra = plane.addCell("extra");
+      new CellRetirement(plane.admin, "cell0", "extra").run(step -> {});
+      List<String> restore = backUp(plane);
+      plane.admin.consent().apply(List.of(Choice.withdraw(Policies.MEMBER, "ads")));
+      extra.forEach(warden -> plane.node(warden).kill());
+
+      restoreRoots(plane, restore);
+      var request = CommitRequest.newBuilder().setChange(AdminClient.change(Policies.CONSENTING));
+      plane.admin.apply(request.setResume(true).setWithoutAudit(true).build(), step -> {});
+      assertThat(plane.admin.directory().getAbsentWardensList()).isEqualTo(extra);
+
+      extra.forEach(plane::start);
+      await()
+          .atMost(Plane.LONG)
+          .until(
+              plane.admin::directory,
+              now -> now.getAbsentWardensCount() + now.getUnreadCellsCount() == 0);
+      plane.admin.apply(Policies.CONSENTING);
+      Enforcer gateway = plane.enforcer("gateway");
+      assertThat(Policies.verdict(gateway, "ranker")).isEqualTo(Policies.Outcome.ALLOWED);
+      assertThat(Policies.verdict(gateway, "ads")).isEqualTo(Policies.Outcome.BLOCKED);
     }
   }
 

@@ -58,6 +58,8 @@ class UnseenLossesTest extends Restores {
       assertGrantsNothing(plane, extra);
       resume(plane);
       assertThat(plane.admin.directory().getRestored()).isZero();
+      plane.roots.forEach(root -> plane.node(root).kill());
+      startFrom(plane, List.of());
       assertServesTheTightening(plane);
     }
   }

@@ -81,17 +81,47 @@ final class Cells {
    * log, so a cell that lives on the roots is not waited for.
    */
   static List<String> toAwait(Directory directory, List<String> founders) {
-    return stillShort(directory, warden -> !founders.contains(warden));
+    return stillShort(
+        directory,
+        warden -> !founders.contains(warden) && !directory.getAbsentWardensList().contains(warden));
   }
 
   /** Counts a warden whose position the roots account for. */
   static Directory heard(Directory directory, String name) {
-    List<String> awaited = directory.getAwaitedWardensList();
-    return directory.toBuilder()
-        .clearAwaitedWardens()
-        .addAllAwaitedWardens(
-            stillShort(directory, warden -> !warden.equals(name) && awaited.contains(warden)))
-        .build();
+    List<String> absent = stillShort(directory, without(directory.getAbsentWardensList(), name));
+    Directory.Builder next =
+        directory.toBuilder()
+            .clearAwaitedWardens()
+            .addAllAwaitedWardens(
+                stillShort(directory, without(directory.getAwaitedWardensList(), name)))
+            .clearAbsentWardens()
+            .addAllAbsentWardens(absent);
+    for (CellEntry cell : directory.getCellsList()) {
+      // It may have members' choices that the resume could not read.
+      if (directory.getRestored() != 0
+          && isAmong(cell, directory.getAbsentWardensList())
+          && !isAmong(cell, absent)) {
+        next.addUnreadCells(cell.getName());
+      }
+    }
+    return next.build();
+  }
+
+  /**
+   * Waits no more for these wardens, now or at a later start, until most of their cell has called.
+   */
+  static void excuse(Directory.Builder directory, List<String> wardens) {
+    List<String> more =
+        wardens.stream().filter(name -> !directory.getAbsentWardensList().contains(name)).toList();
+    directory.addAllAbsentWardens(more).clearAwaitedWardens();
+  }
+
+  private static boolean isAmong(CellEntry cell, List<String> wardens) {
+    return !Collections.disjoint(names(cell.getWardensList()), wardens);
+  }
+
+  private static Predicate<String> without(List<String> wardens, String name) {
+    return warden -> !warden.equals(name) && wardens.contains(warden);
   }
 
   /** The silent wardens of each cell in which no majority has been heard. */

@@ -418,7 +418,9 @@ public final class Ledger {
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
     long edition = ballots.publish(next, view.stretches().getLost());
     if (version.getResume()) {
-      directory.clearAwaitedWardens();
+      Cells.excuse(
+          directory,
+          view.suspended ? version.getAbsentWardensList() : view.directory.getAwaitedWardensList());
     }
     if (view.suspended) {
       directory.getStretchesBuilder().setResumed(edition);

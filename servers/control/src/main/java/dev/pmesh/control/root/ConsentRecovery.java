@@ -36,9 +36,11 @@ final class ConsentRecovery {
    * Call it before a policy is committed. It is due at a resume, or else once a policy uses consent
    * again. Gives notes for the admin.
    *
+   * @param absent wardens whose cells are read when they return
    * @throws IOException if part of the audit does not answer
    */
-  synchronized List<String> recover(Ledger ledger, Policy next) throws IOException {
+  synchronized List<String> recover(Ledger ledger, Policy next, List<String> absent)
+      throws IOException {
     boolean used = ledger.inForce().consent().isUsed();
     boolean wanted = !next.rules().consent().names().isEmpty();
     if (!(ledger.view().suspended()
@@ -46,7 +48,10 @@ final class ConsentRecovery {
         : (wanted && !used && ledger.history().hasHoles()))) {
       return List.of();
     }
-    List<Cell> cells = Directories.auditCells(ledger.view().directory());
+    List<Cell> cells =
+        present(
+            ledger.view().directory(),
+            ledger.view().suspended() ? absent : ledger.view().directory().getAbsentWardensList());
     long restored = ledger.view().directory().getRestored();
     if (doneAfter != restored || !doneWith.equals(cells)) {
       // It may outlast the call, whose next attempt then finds it done.
@@ -67,13 +72,22 @@ final class ConsentRecovery {
     Directory directory = ledger.view().directory();
     if (directory.getUnreadCellsCount() > 0) {
       if (ledger.inForce().consent().isUsed()) {
-        replay(ledger, Directories.auditCells(directory));
+        replay(ledger, present(directory, directory.getAbsentWardensList()));
       }
       commit(ChoiceBatch.newBuilder().addAllReadCells(directory.getUnreadCellsList()));
     }
   }
 
+  private static List<Cell> present(Directory directory, List<String> absent) {
+    return Directories.auditCells(directory).stream()
+        .filter(cell -> cell.wardens().stream().noneMatch(warden -> absent.contains(warden.name())))
+        .toList();
+  }
+
   private int replay(Ledger ledger, List<Cell> cells) throws IOException {
+    if (cells.isEmpty()) {
+      return 0;
+    }
     RecordedChoices recorded = recorded(cells, ledger);
     return commit(recorded.toReplay()) + commit(recorded.toUphold(consensus.read()));
   }

@@ -42,7 +42,7 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
 
   /** Rejects a resume while a cell is silent, or if members' choices may be gone from the audit. */
   void requireKept(Policy resumed) throws IOException {
-    if (counts == null ? !cells.isEmpty() : !counts.completeness().hasAllOf(cells)) {
+    if (!silentCells().isEmpty()) {
       throw new IOException(
           "what happened since the backup is in the audit, which needs two wardens of each cell. If a cell is gone for good, resume with --without-audit");
     }
@@ -55,6 +55,13 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
                   .formatted(since, Instant.ofEpochMilli(counts.keptFromMillis())))
           .asRuntimeException();
     }
+  }
+
+  /** The cells that lack two wardens. */
+  List<Cell> silentCells() {
+    return cells.stream()
+        .filter(cell -> counts == null || !counts.completeness().hasAllOf(List.of(cell)))
+        .toList();
   }
 
   /** A lost version may have let a peer have more than the backup's and the resumed one do. */

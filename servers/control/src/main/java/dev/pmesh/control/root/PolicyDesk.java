@@ -151,12 +151,20 @@ final class PolicyDesk {
         lost.requireKept(next);
       }
       version.putAllPeerMarks(lost.peerMarks(next));
+      lost.silentCells()
+          .forEach(
+              cell -> cell.wardens().forEach(warden -> version.addAbsentWardens(warden.name())));
     }
-    List<String> recovered = recovery.recover(ledger, next);
+    List<String> recovered = recovery.recover(ledger, next, version.getAbsentWardensList());
     Outcome outcome =
         write(Ledger.command().setId(request.getId()).setVersion(version).setSealKey(drawKey()));
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
     reply.addAllNotes(recovered);
+    if (version.getAbsentWardensCount() > 0) {
+      reply.addNotes(
+          "Members' choices that only these wardens have take effect when they return: "
+              + CopyDesk.listed(version.getAbsentWardensList()));
+    }
     if (request.getResume() && view.isInDoubt()) {
       reply.addNotes(
           "Audit queries take these for all the cells. Start the wardens of any other: "

@@ -244,7 +244,8 @@ public final class WardenNode implements Closeable {
       }
       Directory known = directory();
       if (known.getRevision() > shownTo
-          && known.getAwaitedWardensList().contains(name)
+          && (known.getAwaitedWardensList().contains(name)
+              || known.getAbsentWardensList().contains(name))
           && show(kept.position(), known)) {
         shownTo = known.getRevision();
       }

@@ -152,7 +152,8 @@ public final class ColdStart {
             .setSource(source.getSeat().getName())
             .setLossy(lossy)
             .setFromDisks(
-                founders.stream().filter(root -> root.getSeatedAt() > 0).count() < majority)
+                !Farewells.arePair(roots, reports)
+                    && founders.stream().filter(root -> root.getSeatedAt() > 0).count() < majority)
             .setFirstUse(founders.stream().allMatch(RootReport::getFirstUse))
             .setTermMillis(source.getTermMillis())
             // The least, since a root of 0.2.0 reports none, and would not wait for reserves.

@@ -150,6 +150,14 @@ class ColdStartTest {
     assertThat(plan(3, a, disk("b"), disk("c")).orElseThrow().getFromDisks()).isTrue();
   }
 
+  @Test
+  void aPairThatRejoinsByAFarewellDoesNotRestOnItsDisks() {
+    RootReport back = disk("b");
+    RootReport.Builder heir = disk("a").toBuilder().setSeatedAt(1);
+    heir.addFarewellsBuilder().setSeat(back.getSeat()).setDisk(back.getDisk());
+    assertThat(plan(3, heir.build(), back).orElseThrow().getFromDisks()).isFalse();
+  }
+
   private static boolean isLossy(RootReport... all) {
     return plan(all.length, all).orElseThrow().getLossy();
   }
