@@ -75,7 +75,7 @@ final class ErasedRows {
       Whose whose = Whose.of(policy, written.table());
       if (whose != null
           && !(plan instanceof WritePlan write
-              && written == write.whole()
+              && written.equals(write.whole())
               && isTold(write, whose, entries))) {
         unnamed.add(written);
       }
