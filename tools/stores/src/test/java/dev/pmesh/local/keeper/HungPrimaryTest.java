@@ -2,8 +2,10 @@ package dev.pmesh.local.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.ProcessTrees;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -34,5 +36,18 @@ class HungPrimaryTest extends Failovers {
     }
     awaitServing(nodes);
     write(nodes);
+  }
+
+  @Test
+  void itIsWaitedForIfNobodyCouldTakeOver() throws Exception {
+    Node first = primary(nodes);
+    without(first).get(0).keeper().kill();
+    first.keeper().handle().children().forEach(ProcessTrees::pause);
+
+    Path log = first.keeper().launch().log();
+    eventually(() -> Files.readString(log).contains("An I/O error occurred"));
+    ExpectedFailure.of(
+        "disk-stall-ends-pair",
+        () -> assertThat(log).content().doesNotContain("Restarting the server"));
   }
 }
