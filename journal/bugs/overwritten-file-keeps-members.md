@@ -10,7 +10,7 @@
 
 **Not taken.** A digest of the bytes, which each append and each first read would have to compute anew.
 
-**Cost.** Under `consent`, in a listed place that is not stateless: four more system calls for a write, and two for a read. A file that is touched, read while it is written, written by two at once, or older than this fix has unknown members.
+**Cost.** Under `consent`, in a listed place that is not stateless: four more system calls for a write, and two for a read. A file that is touched, or older than this fix has unknown members.
 
 **What is left.** A change that keeps both the size and the time, or that falls inside a service's own write, is not seen.
 

@@ -54,6 +54,16 @@ class MembersOpenBugsTest extends OnDatabase {
   }
 
   @Test
+  void aMarkedRowLeavesOtherMembersCopiesAlone() throws SQLException {
+    site.write("INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1");
+    site.write("INSERT INTO notes (id, body) VALUES (3, 'Cyril')");
+    site.write(
+        "UPDATE members m SET name = body FROM notes n WHERE n.id = m.id AND body = 'Cyril'");
+    var read = site.ask("ads", "SELECT name FROM members").rows();
+    ExpectedFailure.of("one-marked-row-spreads", () -> assertThat(read).contains("Cyril"));
+  }
+
+  @Test
   void aTotalThatIsInsertedIntoATableOfAggregatesCanBeRead() throws SQLException {
     site.ask("ads", "INSERT INTO ads_picks SELECT 1, count(*) FROM members");
     ExpectedFailure.of(

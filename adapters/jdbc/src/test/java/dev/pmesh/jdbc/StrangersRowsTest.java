@@ -89,6 +89,11 @@ class StrangersRowsTest extends OnDatabase {
           job     | INSERT INTO notes (id, body) SELECT id, lag(name) OVER (ORDER BY id) FROM members ORDER BY id LIMIT 1 OFFSET 1
           job     | WITH m AS (SELECT id, name FROM members) INSERT INTO notes (id, body) SELECT b.id, a.name FROM m a, m b WHERE (a.id, b.id) = (1, 2)
           job     | SELECT name FROM members WHERE id = 1; INSERT INTO notes (id, body) VALUES (2, 'Ann')
+          job     | INSERT INTO notes (id, body) SELECT 2, t FROM members m, unnest(ARRAY[m.name]) t WHERE m.name < 'B'
+          job     | INSERT INTO notes (id, body) SELECT 2, v.t FROM members m JOIN (VALUES ('Ann')) v (t) ON v.t = m.name
+          job     | SELECT name, count(*) FROM members WHERE name = 'Ann' GROUP BY name; INSERT INTO notes (id, body) VALUES (2, 'Ann')
+          job     | SELECT t FROM members m, unnest(ARRAY[m.name]) t WHERE name = 'Ann' GROUP BY 1; INSERT INTO notes (id, body) VALUES (2, 'Ann')
+          job     | SELECT sum(ascii(name)) FROM members WHERE name = 'Ann'; INSERT INTO notes (id, body) VALUES (2, 'Ann')
           job     | SELECT min(name) FROM members; INSERT INTO notes (id, body) VALUES (2, 'Ann')
           unnamed | SELECT name FROM members WHERE name = 'Ann'; INSERT INTO notes (id, body) VALUES (2, 'Ann')
           2       | SELECT name FROM members WHERE id = 1; INSERT INTO notes (id, body) VALUES (2, 'Ann')
@@ -126,6 +131,7 @@ class StrangersRowsTest extends OnDatabase {
           job     | INSERT INTO notes (id) VALUES (1), (2); UPDATE notes SET body = name FROM members m WHERE m.id = notes.id
           unnamed | SELECT name FROM members WHERE id = 2; INSERT INTO notes (id, body) VALUES (2, 'Bo')
           unnamed | SELECT count(*) FROM members WHERE name = 'Bo'; INSERT INTO notes (id, body) VALUES (2, 'Bo')
+          unnamed | SELECT count(id) FROM members; SELECT EXISTS (SELECT FROM members WHERE name = 'Bo'); INSERT INTO notes (id, body) VALUES (2, 'Bo')
           2       | INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 2
           2       | INSERT INTO notes (id, body) VALUES (2, 'B'); UPDATE notes SET body = 'Bo' WHERE body = 'B'
           """)
@@ -151,6 +157,38 @@ class StrangersRowsTest extends OnDatabase {
     assertThat(forAds("SELECT count(*) FROM t_photos WHERE owner = 1")).containsExactly("2");
     assertThat(mayGoToAds("app", "SELECT body FROM t_photos WHERE owner = 1")).isTrue();
     assertThat(mayGoToAds("app", "SELECT body FROM t_photos WHERE owner = 2")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          VALUES (10, 2, 'x'), (20, 2, 'x')                | owner = excluded.owner | 20 30
+          VALUES (10, 1, 'x')                              | owner = 2              | 20 30
+          SELECT 10 * n, id, name FROM members, generate_series(1, 2) n WHERE id = 2 | body = excluded.body | 20 30
+          SELECT id * 10, id, name FROM members            | body = excluded.body, owner = excluded.owner | 10 20 30
+          """)
+  void anUpsertMarksTheRowsThatItFindsUnderAnotherMember(String rows, String set, String unmarked)
+      throws SQLException {
+    request("job", "INSERT INTO t_photos " + rows + " ON CONFLICT (id) DO UPDATE SET " + set);
+    assertThat(forAds("SELECT id FROM t_photos ORDER BY id"))
+        .isEqualTo(Splitter.on(' ').splitToList(unmarked));
+  }
+
+  @Test
+  void aMarkedRowUnderAnOuterJoinOrANegationTakesOnlyItsMemberOut() throws SQLException {
+    request("1", "INSERT INTO t_photos VALUES (21, 2, 'hers')");
+    String joined = "SELECT name, body FROM members m LEFT JOIN t_photos p ON p.owner = m.id";
+    assertThat(forAds(joined)).containsOnly("Ann|a", "Cy|c");
+    assertThat(forAds(joined + " WHERE m.id = 3")).containsExactly("Cy|c");
+    assertThat(forAds(joined + " WHERE m.id = 2")).isEmpty();
+    assertThat(
+            forAds(
+                "SELECT name FROM members m WHERE NOT EXISTS"
+                    + " (SELECT FROM t_photos WHERE owner = m.id AND body IN ('a', 'hers'))"))
+        .containsExactly("Cy");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -197,6 +198,11 @@ class WithdrawnMembersTest extends OnDatabase {
                 "SELECT sum(CASE WHEN id = 2 THEN 5 WHEN 1 / (id - 2) < 9 THEN 2 ELSE (SELECT CASE WHEN"
                     + " true THEN 1 END) END) FROM members"))
         .containsExactly("23");
+    assertRows("SELECT sum(coalesce(id, CASE WHEN city::int > 3 THEN 1 END)) FROM members", "62");
+    String arms = " WHEN ? THEN 1".repeat(300);
+    Object[] names = Collections.nCopies(300, "Bo").toArray();
+    assertThat(site.ask("ads", "SELECT sum(CASE name" + arms + " END) FROM members", names).rows())
+        .containsExactly("1");
   }
 
   @Test

@@ -39,7 +39,13 @@ public record Scan(
     GROUPED,
     /** The same, with no other aggregate than counts, sums and averages. */
     SUMMED,
-    LOST
+    /** The same, with only counts and no GROUP BY. So the result shows no value of its rows. */
+    COUNTED,
+    LOST;
+
+    public boolean isGrouped() {
+      return this == GROUPED || this == SUMMED || this == COUNTED;
+    }
   }
 
   public String handedUp() {

@@ -3,6 +3,7 @@ package dev.pmesh.sql;
 import com.google.common.collect.ImmutableListMultimap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param values for each of them, the numbers of the parameters that are its values, and {@link
  *     #NO_PARAMETER} for any other value but NULL
  * @param constants the values of those that are given only plain literals and parameters
+ * @param proposed those to which an upsert gives their own {@code excluded} value
  * @param changesKey whether a SET clause assigns a primary-key column
  * @param newKey the literal or parameter, with its casts, that SET gives each such column, or null
  *     if it computes one. Those that keep their value are left out, as are those to which an upsert
@@ -32,6 +34,7 @@ public record Write(
     List<String> columns,
     ImmutableListMultimap<String, Integer> values,
     Map<String, List<Sql>> constants,
+    Set<String> proposed,
     boolean changesKey,
     @Nullable Map<String, Sql> newKey,
     OnConflict onConflict,

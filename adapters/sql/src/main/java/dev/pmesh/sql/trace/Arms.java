@@ -14,6 +14,30 @@ import java.util.stream.Stream;
  * away, however many take the others, so each counts as a total of its own.
  */
 record Arms(Template template, Rewrite rewrite) {
+  /** Each arm's condition repeats those before it, and all must fit into one statement. */
+  private static final int MOST_TOKENS = 10_000;
+
+  /**
+   * Whether a call's are few, and each CASE is computed for every row that reaches it. If not, the
+   * call makes no total.
+   */
+  static boolean canBeTold(Tokens tokens, int open) {
+    Span value = tokens.inside(open);
+    long arms = 0;
+    boolean coalesces = false;
+    boolean maySkip = false;
+    for (int at = value.from(); at < value.to(); at++) {
+      if (tokens.is(at, "case") && maySkip) {
+        return false;
+      }
+      arms += beginsResult(tokens, at) ? 1 : 0;
+      coalesces |= tokens.is(at, "coalesce");
+      maySkip |= tokens.is(at, "and") || tokens.is(at, "or") || (coalesces && tokens.is(at, ","));
+      maySkip &= !beginsResult(tokens, at);
+    }
+    return arms * (value.to() - value.from()) <= MOST_TOKENS;
+  }
+
   static boolean beginsResult(Tokens tokens, int at) {
     return tokens.is(at, "then") || tokens.is(at, "else");
   }

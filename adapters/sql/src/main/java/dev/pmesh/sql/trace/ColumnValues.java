@@ -24,6 +24,7 @@ final class ColumnValues {
 
   private final Map<String, List<Sql>> constants = new HashMap<>();
   private final Set<String> computed = new HashSet<>();
+  private final Set<String> asProposed = new HashSet<>();
 
   ColumnValues(Tokens tokens) {
     this.tokens = tokens;
@@ -45,6 +46,8 @@ final class ColumnValues {
     }
     if (!(alone && tokens.is(at, "null")) && !proposed) {
       addConstant(column, expression);
+    } else if (proposed) {
+      asProposed.add(column);
     }
   }
 
@@ -73,6 +76,10 @@ final class ColumnValues {
           : Sql.of(token.text());
     }
     return token.isText() && !token.text().contains("'") ? Sql.of("'" + token.text() + "'") : null;
+  }
+
+  Set<String> proposed() {
+    return Set.copyOf(asProposed);
   }
 
   Map<String, List<Sql>> constants() {

@@ -50,10 +50,14 @@ final class Groups {
     }
     List<Leaf> totals =
         calls.stream().filter(call -> isTotal(call, queries.outline)).map(Call::leaf).toList();
+    boolean counts =
+        select.getGroup() == null && totals.stream().allMatch(call -> call.last().equals("count"));
     Set<Integer> nested =
         queries.trace.lineage.settleGrouped(
             queries,
-            totals.size() == calls.size() ? Scan.Place.SUMMED : Scan.Place.GROUPED,
+            totals.size() < calls.size()
+                ? Scan.Place.GROUPED
+                : counts ? Scan.Place.COUNTED : Scan.Place.SUMMED,
             calls.stream().allMatch(Call::outermost));
     boolean keyed = isKeyed(select.getGroup());
     BiFunction<Scan, String, String> screened =
@@ -78,6 +82,7 @@ final class Groups {
     String name = call.leaf.last();
     return call.outermost
         && TOTALS.contains(name)
+        && Arms.canBeTold(outline.template().tokens(), call.leaf.span().to())
         && outline.pureFunctions().stream().noneMatch(own -> ("." + own).endsWith("." + name));
   }
 

@@ -19,6 +19,12 @@ final class Inode {
   private static final int AT_EMPTY_PATH = 0x1000;
   private static final int AT_FDCWD = -100;
   private static final int BASICS = 0x7FF;
+  private static final int LOCK_SH = 1;
+  private static final int LOCK_EX = 2;
+  private static final int LOCK_NB = 4;
+  private static final int LOCK_UN = 8;
+  private static final int EWOULDBLOCK = 11;
+  private static final long PATIENCE_NANOS = 5_000_000_000L;
   private static final int TYPE_AND_LINKS = 0x5;
   private static final int TYPE = 0xF000;
   private static final int REGULAR = 0x8000;
@@ -74,6 +80,27 @@ final class Inode {
             .array();
   }
 
+  /**
+   * Takes the file's own lock, which Java's locks leave alone. It gives up on a holder that may be
+   * paused.
+   */
+  static void lock(FileDescriptor open, boolean shared) {
+    long end = System.nanoTime() + PATIENCE_NANOS;
+    while (StoredLabel.isAvailable()
+        && Libc.FOUND
+        && Libc.flock(Internals.number(open), (shared ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0
+        && Native.getLastError() == EWOULDBLOCK
+        && System.nanoTime() - end < 0) {
+      int unused = Libc.usleep(100);
+    }
+  }
+
+  static void unlock(FileDescriptor open) {
+    if (StoredLabel.isAvailable() && Libc.FOUND) {
+      int unused = Libc.flock(Internals.number(open), LOCK_UN);
+    }
+  }
+
   private int ask(FileDescriptor open) {
     if (Libc.statx(Internals.number(open), address + BYTES, AT_EMPTY_PATH, TYPE_AND_LINKS, address)
         != 0) {
@@ -95,6 +122,10 @@ final class Inode {
     }
 
     static native int statx(int file, long path, int flags, int wanted, long answer);
+
+    static native int flock(int file, int operation);
+
+    static native int usleep(int micros);
 
     static native int statx(int folder, byte[] path, int flags, int wanted, long answer);
   }

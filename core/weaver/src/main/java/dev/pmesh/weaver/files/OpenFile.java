@@ -75,7 +75,24 @@ final class OpenFile {
   /** What the file has for being in its place, whatever its stamp. */
   Label ofPlace(FileDescriptor descriptor) throws IOException {
     Placed now = placed(descriptor);
-    return now == null ? Label.PUBLIC : now.ofAnyFile.join(ofChanges(now, descriptor));
+    if (now == null || ofChanges(now, descriptor).equals(Label.PUBLIC)) {
+      return now == null ? Label.PUBLIC : now.ofAnyFile;
+    }
+    return now.ofAnyFile.join(ofChangesBetweenWrites(now, descriptor));
+  }
+
+  /** A service may just have been between its write and the note of it. */
+  private synchronized Label ofChangesBetweenWrites(Placed now, FileDescriptor descriptor)
+      throws IOException {
+    if (writes > 0) {
+      return ofChanges(now, descriptor);
+    }
+    Inode.lock(descriptor, true);
+    try {
+      return ofChanges(now, descriptor);
+    } finally {
+      Inode.unlock(descriptor);
+    }
   }
 
   private static Label ofChanges(Placed now, FileDescriptor descriptor) throws IOException {
@@ -92,18 +109,30 @@ final class OpenFile {
     if (now == null || now.ofChanged == null) {
       return false;
     }
-    Label changed = writes == 0 ? ofChanges(now, descriptor) : Label.PUBLIC;
-    if (!changed.equals(Label.PUBLIC)
-        && !StoredLabel.of(descriptor).add(changed.join(foreign(descriptor)), null)) {
-      return false;
+    if (writes > 0) {
+      writes++;
+      return true;
     }
-    writes++;
-    return true;
+    // Until the note, as another service would take this write for a stranger's.
+    Inode.lock(descriptor, false);
+    try {
+      Label changed = ofChanges(now, descriptor);
+      if (changed.equals(Label.PUBLIC)
+          || StoredLabel.of(descriptor).add(changed.join(foreign(descriptor)), null)) {
+        writes = 1;
+      }
+      return writes == 1;
+    } finally {
+      if (writes == 0) {
+        Inode.unlock(descriptor);
+      }
+    }
   }
 
   synchronized void endWrite(FileDescriptor descriptor) {
     if (--writes == 0) {
       StoredLabel.of(descriptor).noteWrite(Inode.version(descriptor));
+      Inode.unlock(descriptor);
     }
   }
 

@@ -17,7 +17,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,29 @@ class ForeignFilesTest {
         .hasCauseInstanceOf(BlockedException.class);
     write(8, his, " and his");
     assertThat(mayGoToAds(his)).as("after a service's next write").isFalse();
+  }
+
+  @Test
+  void servicesThatAppendAtOnceAreNoStrangersToEachOther() throws Exception {
+    app.mesh.apply(GuardedProcess.policy("file:" + ads + "/*", "ads") + "consent: {ads: opt_out}");
+    Path file = ads.resolve("shared");
+    write(8, file, "first");
+    List<FutureTask<Boolean>> writers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      writers.add(
+          new FutureTask<>(
+              () -> {
+                for (int line = 0; line < 200; line++) {
+                  write(8, file, "more");
+                }
+                return true;
+              }));
+      new Thread(writers.get(i)).start();
+    }
+    for (FutureTask<Boolean> writer : writers) {
+      assertThat(writer.get()).isTrue();
+    }
+    assertThat(mayGoToAds(file)).isTrue();
   }
 
   private void write(int member, Path file, String text) throws Exception {

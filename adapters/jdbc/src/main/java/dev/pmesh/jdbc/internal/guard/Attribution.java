@@ -8,7 +8,7 @@ import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Write;
 import java.sql.SQLException;
-import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +26,6 @@ record Attribution(
     Map<Table, Subjects> known, Map<Table, Subjects> unnamed, Subjects others, boolean echo) {
   static final Attribution UNKNOWN = new Attribution(Map.of(), Subjects.UNKNOWN);
   static final Attribution NOBODY = new Attribution(Map.of(), Subjects.NOBODY);
-
-  private static final Set<Clause> SHOWS =
-      Set.of(Clause.SELECT, Clause.WINDOW, Clause.SET, Clause.RETURNING);
 
   Attribution(Map<Table, Subjects> known, Subjects others) {
     this(known, Map.of(), others, false);
@@ -84,19 +81,20 @@ record Attribution(
   }
 
   /**
-   * Those of a scan's rows, if nothing names them. A count or a total takes no member's value along
-   * into the rows that its reader goes on to write.
+   * Those of a scan's rows, if nothing names them. A count, or whether one table has such a row,
+   * takes no member's value along into the rows that its reader goes on to write.
    */
   static Subjects unnamed(Plan plan, Scan scan) {
-    boolean shows =
+    Set<Clause> uses = EnumSet.noneOf(Clause.class);
+    scan.uses().values().forEach(uses::addAll);
+    boolean counts =
         scan.target()
-            ? !onlyInserts(plan) && isUsedIn(scan, Set.of(Clause.RETURNING))
-            : scan.place() != Scan.Place.SUMMED && isUsedIn(scan, SHOWS);
-    return shows ? Subjects.MIXED : Subjects.UNKNOWN;
-  }
-
-  private static boolean isUsedIn(Scan scan, Set<Clause> clauses) {
-    return scan.uses().values().stream().anyMatch(uses -> !Collections.disjoint(uses, clauses));
+            ? onlyInserts(plan) || !uses.contains(Clause.RETURNING)
+            : plan.analysis().kind() == Kind.SELECT
+                && (scan.place() == Scan.Place.COUNTED
+                    || (plan.analysis().scans().size() == 1
+                        && EnumSet.of(Clause.WHERE).containsAll(uses)));
+    return counts ? Subjects.UNKNOWN : Subjects.MIXED;
   }
 
   private static boolean onlyInserts(Plan plan) {

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.internal.guard.GroupMembers.Kind;
+import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filtered by scan, where the others are left out
  * @param sifted the scans that leave out the rows with {@link Strangers}' data
+ * @param led by scan, those whose leaders leave out the members who have such a row there
  * @param shown by scan, the members that each row names in its last columns
  * @param exact false if all ways to write a number are admitted alike
  * @param sparing if it marks all rows that it updates but one member's, their column
@@ -24,9 +26,13 @@ import org.jspecify.annotations.Nullable;
 record ScreenedForm(
     Map<Integer, Whose> filtered,
     Map<Integer, Whose> sifted,
+    Map<Integer, Led> led,
     Map<Integer, Whose> shown,
     boolean exact,
     @Nullable Whose sparing) {
+
+  /** A scan whose rows matter only beside a sifted scan's rows of the same member. */
+  record Led(int leader, Whose whose) {}
 
   Plan of(Plan plan) {
     Analysis analysis = plan.analysis().through(rewrite -> new Screened(this, plan, rewrite));
@@ -48,7 +54,7 @@ record ScreenedForm(
       if (whose == null) {
         return sifted == null
             ? rest.screen(scan)
-            : new Screen(sifted.column(), Sql.of(Strangers.areAbsent(scan)));
+            : new Screen(sifted.column(), Sql.of(sieve(scan, sifted)));
       }
       // The subquery keeps the planner from copying the list.
       return new Screen(
@@ -57,8 +63,21 @@ record ScreenedForm(
               "width_bucket(%s, (SELECT ?::int8[])) %% 2 <> 1%s"
                   .formatted(
                       whose.key(scan, form.exact),
-                      sifted != null ? " AND " + Strangers.areAbsent(scan) : ""),
+                      sifted != null ? " AND " + sieve(scan, sifted) : ""),
               plan.analysis().parameterCount() + 1));
+    }
+
+    private String sieve(Scan scan, Whose whose) {
+      StringBuilder condition = new StringBuilder(Strangers.areAbsent(scan));
+      form.led.forEach(
+          (index, led) -> {
+            if (led.leader == scan.index()) {
+              Table table = plan.footprint().inputs().get(index).table();
+              condition.append(" AND " + whose.id(scan) + " NOT IN ");
+              condition.append(Strangers.membersWithAny(table, led.whose));
+            }
+          });
+      return condition.toString();
     }
 
     @Override
@@ -89,7 +108,7 @@ record ScreenedForm(
             String key = whose.key(grouping.screened().apply(scan, whose.column()), true);
             // The server computes equal aggregates once.
             columns.add((grouping.keyed() ? Kind.ROW : Kind.TOTAL).column(key, all));
-            if (scan.place() == Scan.Place.SUMMED) {
+            if (scan.place() != Scan.Place.GROUPED && scan.place().isGrouped()) {
               grouping.totals().forEach(adds -> columns.add(Kind.TOTAL.column(key, adds)));
             } else {
               columns.add(Kind.VALUE.column(key, all));

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.collect.Sets;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
@@ -54,6 +55,8 @@ final class Screening {
   /** The scans that leave out, or point out, the rows which hold {@link Strangers}' data. */
   private final Map<Integer, Whose> sifted = new TreeMap<>();
 
+  private final Map<Integer, ScreenedForm.Led> led = new TreeMap<>();
+
   /** Members whom the screen has been seen to turn away. */
   private final Set<Long> refused = new TreeSet<>();
 
@@ -95,8 +98,7 @@ final class Screening {
     sort(execution.permittedRowsOnly());
     if (byRows.isEmpty()) {
       Attribution pinned = Attribution.pinned(policy, plan, List.of(parameters));
-      session.attribute(
-          sifted.isEmpty() ? pinned : Attribution.of(plan, pinned.known(), sifted.keySet()));
+      session.attribute(sifted.isEmpty() ? pinned : Attribution.of(plan, pinned.known(), spared()));
       return execution.run(sifted.isEmpty() ? plan : form(byRows, true), parameters);
     }
     if (!screen.isNeeded()) {
@@ -120,7 +122,7 @@ final class Screening {
 
   private Plan form(Map<Integer, Whose> filtered, boolean exact) {
     Map<Integer, Whose> leftOut = screen.isNeeded() ? sifted : Map.of();
-    return plans.screened(plan, new ScreenedForm(filtered, leftOut, shown, exact, null));
+    return plans.screened(plan, new ScreenedForm(filtered, leftOut, led, shown, exact, null));
   }
 
   private Outcome runScreened(Execution execution) throws SQLException {
@@ -206,6 +208,9 @@ final class Screening {
         open.put(scan, whose);
       }
     }
+    if (screen.isNeeded() && (query || copies)) {
+      open.forEach((scan, whose) -> findLeader(scan, whose, sources));
+    }
     // Rows that matter only beside those of the same member go with them, even under a negation.
     for (int before = -1; before != byRows.size(); ) {
       before = byRows.size();
@@ -220,6 +225,29 @@ final class Screening {
     open.keySet().removeIf(scan -> byRows.containsKey(scan.index()));
     open.forEach(
         (scan, whose) -> known.merge(table(scan.index()), ofPinned(scan, whose), Subjects::join));
+  }
+
+  /** A marked row that cannot be left out takes its own member's other rows along, and no more. */
+  private void findLeader(Scan scan, Whose whose, Footprint.Sources sources) {
+    for (Scan.Tie tie : scan.omissible() || scan.target() ? List.<Scan.Tie>of() : scan.ties()) {
+      Scan leader = tie.scan() == Scan.Tie.WRITTEN ? null : analysis.scans().get(tie.scan());
+      Whose leads = leader == null ? null : sources.whose().get(table(leader.index()));
+      if (leader != null
+          && leads != null
+          && leader.omissible()
+          && !leader.target()
+          && tie.column().equals(whose.column())
+          && tie.leader().equals(leads.column())) {
+        sifted.put(leader.index(), leads);
+        led.put(scan.index(), new ScreenedForm.Led(leader.index(), whose));
+        return;
+      }
+    }
+  }
+
+  /** The scans that give the result no marked row unawares. */
+  private Set<Integer> spared() {
+    return Sets.union(sifted.keySet(), led.keySet());
   }
 
   private Subjects ofPinned(Scan scan, Whose whose) {
@@ -240,7 +268,7 @@ final class Screening {
   private Attribution with(Subjects ofRows) {
     Map<Table, Subjects> all = new HashMap<>(known);
     byRows.keySet().forEach(scan -> all.merge(table(scan), ofRows, Subjects::join));
-    return Attribution.of(plan, all, sifted.keySet());
+    return Attribution.of(plan, all, spared());
   }
 
   /** Such a result cannot leave out one who withdraws while it runs, and so ends. */
@@ -251,7 +279,7 @@ final class Screening {
   private boolean showsGroups() {
     return shown.keySet().stream()
         .map(scan -> analysis.scans().get(scan).place())
-        .anyMatch(place -> place == Scan.Place.GROUPED || place == Scan.Place.SUMMED);
+        .anyMatch(Scan.Place::isGrouped);
   }
 
   private boolean isNamed(Map.Entry<Integer, Whose> scan) {

@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Subjects;
@@ -27,14 +28,16 @@ import org.jspecify.annotations.Nullable;
  * journal/bugs/copy-follows-other-member.md.
  *
  * @param all whether every row does
- * @param spared or else the member whose data goes in, if only the server knows whose rows it meets
+ * @param some or else whether only the server can tell, by the member of each row that it updates
+ * @param spared for an UPDATE of that kind, the member whose data goes in
  */
-record Strangers(boolean all, OptionalLong spared) {
+record Strangers(boolean all, boolean some, long spared) {
   /** The server has met a row to mark, and the table's high-water label lacks the mark. */
   static final String FIRST_MET = "PM020";
 
-  private static final Strangers NONE = new Strangers(false, OptionalLong.empty());
-  private static final Strangers ALL = new Strangers(true, OptionalLong.empty());
+  private static final Strangers NONE = new Strangers(false, false, 0);
+  private static final Strangers ALL = new Strangers(true, false, 0);
+  private static final Strangers NOT_AS_PROPOSED = new Strangers(false, true, 0);
 
   /** As far as can be told before the labels of its inputs are read. */
   static Strangers of(Policy policy, WritePlan plan, Parameters parameters, Zone writer)
@@ -47,28 +50,40 @@ record Strangers(boolean all, OptionalLong spared) {
       return NONE;
     }
     Write write = plan.write();
-    boolean inserts = plan.analysis().kind() == Kind.INSERT;
     Map<Scan, Whose> own = ofSameMember(policy, plan, whose.column());
     Subjects held = writer.learnt().subjects().join(ofOtherScans(policy, plan, parameters, own));
-    if (!inserts && write.values().containsKey(whose.column())) {
-      // A row that changes hands has its former member's data.
-      held = held.join(Whose.subjects(policy, whose.inserted(write, parameters), Subjects.MIXED));
+    List<Long> given = whose.inserted(write, parameters);
+    List<Long> pinned = pinned(own, parameters);
+    // A row that changes hands has its former member's data.
+    boolean assigns = assigns(plan, whose);
+    if (plan.analysis().kind() == Kind.INSERT) {
+      if ((held.hasMembers() && !areAll(given != null ? given : pinned, held.only()))
+          || (assigns && !write.proposed().contains(whose.column()))) {
+        return ALL;
+      }
+      boolean meetsOwnRows =
+          write.conflictOnKey() && write.table().primaryKey().contains(whose.column());
+      return plan.updates() && !meetsOwnRows && (held.hasMembers() || !own.isEmpty() || assigns)
+          ? NOT_AS_PROPOSED
+          : NONE;
     }
-    if (!held.hasMembers()) {
+    if (assigns && write.values().containsKey(whose.column())) {
+      held = held.join(Whose.subjects(policy, given, Subjects.MIXED));
+    }
+    OptionalLong only = held.only();
+    if (!held.hasMembers() || (only.isPresent() && areAll(pinned, only))) {
       return NONE;
     }
-    List<Long> members = inserts ? whose.inserted(write, parameters) : null;
-    members = members != null ? members : pinned(own, parameters);
-    OptionalLong only = held.only();
-    if (only.isEmpty() || (inserts ? !areAll(members, only) : areNot(members, only))) {
-      return ALL;
-    }
-    boolean certain =
-        inserts
-            ? !plan.updates()
-                || (write.conflictOnKey() && write.table().primaryKey().contains(whose.column()))
-            : areAll(members, only);
-    return certain ? NONE : new Strangers(false, only);
+    return only.isEmpty() || areNot(pinned, only)
+        ? ALL
+        : new Strangers(false, true, only.getAsLong());
+  }
+
+  /** Whether a SET clause names the member's column. */
+  private static boolean assigns(WritePlan plan, Whose whose) {
+    return plan.analysis().changes().stream()
+        .anyMatch(
+            change -> change.kind() == Kind.UPDATE && change.columns().contains(whose.column()));
   }
 
   /** Whether CREATE TABLE AS gives a row under {@code subjects} other members' data. */
@@ -170,19 +185,19 @@ record Strangers(boolean all, OptionalLong spared) {
   }
 
   boolean arePossible() {
-    return all || spared.isPresent();
+    return all || some;
   }
 
-  /** The write in the form that marks all but the {@link #spared} member's rows. */
+  /** The write in the form that marks {@link #some} rows. */
   static WritePlan sparing(Policy policy, Plans plans, WritePlan plan) throws SQLException {
     Whose whose = plan.footprint().sources(policy).whose().get(plan.table());
     return (WritePlan)
-        plans.screened(plan, new ScreenedForm(Map.of(), Map.of(), Map.of(), true, whose));
+        plans.screened(plan, new ScreenedForm(Map.of(), Map.of(), Map.of(), Map.of(), true, whose));
   }
 
   /** With the parameter that this form adds. */
   Parameters added(WritePlan plan, Parameters parameters) {
-    return parameters.withOwn(ownParameter(plan), new long[] {spared.orElseThrow()});
+    return parameters.withOwn(ownParameter(plan), new long[] {spared});
   }
 
   private static int ownParameter(WritePlan plan) {
@@ -193,21 +208,38 @@ record Strangers(boolean all, OptionalLong spared) {
   static Assignment mark(WritePlan plan, Whose whose, Assignment label) {
     String id = plan.write().alias() + "." + Sql.quote(whose.column());
     // A row with no member may be given one.
-    String ownerless = plan.write().values().containsKey(whose.column()) ? "true" : "false";
+    String ownerless = assigns(plan, whose) ? "true" : "false";
     String marked =
-        "CASE WHEN (SELECT pmesh.covers(high_water, '%1$s') FROM pmesh.tables WHERE id = %2$d) THEN '%1$s' ELSE pmesh.fail('%3$s') END"
-            .formatted(StoredLabel.STRANGERS, plan.table().id(), FIRST_MET);
+        "CASE WHEN %s THEN '%s' ELSE pmesh.fail('%s') END"
+            .formatted(mayHaveAny(plan.table()), StoredLabel.STRANGERS, FIRST_MET);
     return new Assignment(
         label.column(),
         Sql.concat(
-            Sql.of(
-                "CASE WHEN coalesce(%s = ANY (?::int8[]), %s) THEN "
-                    .formatted(whose.key(id, true), ownerless),
-                ownParameter(plan)),
+            "CASE WHEN coalesce(",
+            plan.analysis().kind() == Kind.INSERT
+                ? Sql.of(id + " = excluded." + Sql.quote(whose.column()))
+                : Sql.of(whose.key(id, true) + " = ANY (?::int8[])", ownParameter(plan)),
+            ", " + ownerless + ") THEN ",
             label.value(),
             " ELSE pmesh.joined(",
             label.value(),
             ", " + marked + ") END"));
+  }
+
+  /** A subquery for the members who have a marked row in a table. It reads none if none has. */
+  static String membersWithAny(Table table, Whose whose) {
+    return "(SELECT m.%1$s FROM %2$s m WHERE m.%1$s IS NOT NULL AND strpos(m.%3$s, '%4$s') > 0 AND %5$s)"
+        .formatted(
+            Sql.quote(whose.column()),
+            table.relation().sqlName(),
+            StoredLabel.COLUMN,
+            StoredLabel.STRANGERS,
+            mayHaveAny(table));
+  }
+
+  private static String mayHaveAny(Table table) {
+    return "(SELECT pmesh.covers(high_water, '%s') FROM pmesh.tables WHERE id = %d)"
+        .formatted(StoredLabel.STRANGERS, table.id());
   }
 
   /** A condition on a scan's row. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   Outcome run(Parameters parameters) throws SQLException {
     Strangers strangers = strangers(parameters);
-    if (strangers.spared().isEmpty()) {
+    if (!strangers.some()) {
       return run(parameters, strangers.all());
     }
     try {
