@@ -19,6 +19,7 @@
 | Throw a refusal that names the command | Chosen. A handler's input comes again, so nothing is lost. |
 
 The check runs inside Kafka's `send`, after the topic's metadata. So a wrong password, a missing topic and `max.block.ms` behave as before.
+The first version made its admin client on the sender's thread, and a tester showed that each send then failed while the bootstrap name did not resolve. It now asks on a thread of its own, and keeps its last answer.
 
 **Cost.** On Kafka's defaults a guarded service sends nothing until an operator has changed its topics, which then sync each write. A hosted Kafka that forbids the setting can only be read. One request a topic each minute, and so a change for the worse is seen up to a minute late.
 A service that only observes is logged and not refused, since observing must change nothing. No power was cut: the claim rests on Kafka's documentation of the setting.

@@ -11,10 +11,13 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.KafkaDoctor;
+import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.kafka.internal.client.Durability;
 import dev.pmesh.local.kafka.StockKafka;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -194,6 +197,21 @@ class StockBrokersTest {
           .ignoreException(RefusedException.class)
           .until(() -> Calls.await(producer.send(record)).offset() == 0);
     }
+  }
+
+  @Test
+  void aLookAtATopicsSettingsThatCannotBeginFailsNoSenderAndIsMadeAgain(@TempDir Path dir)
+      throws IOException {
+    Map<String, Object> login = new HashMap<>(stock.login("SASL_SSL", "PLAIN", "app"));
+    Path trusted = dir.resolve("ca.pem");
+    Path authority = Path.of((String) login.put("ssl.truststore.location", trusted.toString()));
+    var durability =
+        new Durability(mesh.enforcer("gateway").gate(), new Clients(login, Clients.Proof.LOGIN));
+
+    assertThatThrownBy(() -> durability.require("t-events-a", Duration.ZERO))
+        .isInstanceOf(TimeoutException.class);
+    Files.createSymbolicLink(trusted, authority);
+    durability.require("t-events-a", Duration.ofSeconds(90));
   }
 
   @Test

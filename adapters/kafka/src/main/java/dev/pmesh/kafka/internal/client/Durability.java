@@ -5,6 +5,8 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zones;
+import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -99,19 +102,22 @@ public final class Durability {
     private final CountDownLatch heard = new CountDownLatch(1);
     private volatile Optional<String> flaw = Optional.empty();
     private volatile long nextLookNanos = System.nanoTime();
-    private volatile boolean asking;
+    private final AtomicBoolean asking = new AtomicBoolean();
+    private volatile @Nullable RuntimeException failure;
 
     Watched(String topic) {
       this.topic = topic;
     }
 
     void refresh() {
-      if (isDue()) {
-        synchronized (this) {
-          if (isDue()) {
-            ask();
-          }
-        }
+      if (System.nanoTime() - nextLookNanos >= 0 && asking.compareAndSet(false, true)) {
+        // Making a client can wait for a resolver, or fail, while the producer's is well.
+        Zones.detach(
+            () -> {
+              Thread asker = new Thread(this::ask, "pmesh-topic-settings");
+              asker.setDaemon(true);
+              asker.start();
+            });
       }
     }
 
@@ -122,7 +128,8 @@ public final class Durability {
         while (heard.getCount() > 0) {
           long left = patience.minusNanos(System.nanoTime() - start).toMillis();
           if (left <= 0) {
-            throw new TimeoutException("the brokers have not told the settings of " + topic);
+            throw new TimeoutException(
+                "the brokers have not told the settings of " + topic, failure);
           }
           if (!heard.await(Math.min(left, UNKNOWN_FOR.toMillis()), TimeUnit.MILLISECONDS)) {
             refresh();
@@ -134,39 +141,32 @@ public final class Durability {
       return flaw;
     }
 
-    private boolean isDue() {
-      return !asking && System.nanoTime() - nextLookNanos >= 0;
-    }
-
     private void ask() {
-      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-      Admin admin = clients.admin();
-      asking = true;
-      var unused =
-          Objects.requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource))
-              .whenComplete(
-                  (config, failure) -> {
-                    take(config, failure);
-                    admin.close(Duration.ZERO);
-                  });
-    }
-
-    private void take(@Nullable Config config, @Nullable Throwable failure) {
       Duration pause = UNKNOWN_FOR;
-      if (config != null || failure instanceof AuthorizationException) {
-        Optional<String> now =
-            config != null
-                ? flawOf(topic, config)
-                : Optional.of("cannot read the settings of " + topic + ". Run: pmesh kafka acls");
+      try {
+        Optional<String> now = look();
         if (!now.equals(flaw)) {
           now.ifPresent(words -> LOG.error("{}", words));
         }
         flaw = now;
         heard.countDown();
         pause = now.isPresent() && !gate.observes() ? REFUSED_FOR : TRUSTED_FOR;
+      } catch (RuntimeException e) {
+        failure = e;
+      } finally {
+        nextLookNanos = System.nanoTime() + pause.toNanos();
+        asking.set(false);
       }
-      nextLookNanos = System.nanoTime() + pause.toNanos();
-      asking = false;
+    }
+
+    private Optional<String> look() {
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      try (Admin admin = clients.admin()) {
+        var all = Calls.await(admin.describeConfigs(List.of(resource)).all());
+        return flawOf(topic, Objects.requireNonNull(all.get(resource)));
+      } catch (AuthorizationException e) {
+        return Optional.of("cannot read the settings of " + topic + ". Run: pmesh kafka acls");
+      }
     }
   }
 }
