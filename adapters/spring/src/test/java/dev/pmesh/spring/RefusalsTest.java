@@ -59,7 +59,7 @@ class RefusalsTest {
   static class PerhapsLater {
     @KafkaListener(topics = "views")
     Object on(String value) {
-      return new CompletableFuture<Void>();
+      return value;
     }
   }
 
