@@ -155,7 +155,9 @@ final class Scripts {
     for (String script : scripts) {
       Queries.run(
           operator,
-          Queries.resource(Scripts.class, script).replace(STEP, Dependencies.stepAsFunction()));
+          Queries.resource(Scripts.class, script)
+              .replace(STEP, Dependencies.stepAsFunction())
+              .replace("{strangers}", StoredLabel.STRANGERS));
     }
   }
 }

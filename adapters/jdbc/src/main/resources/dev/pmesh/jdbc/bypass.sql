@@ -44,12 +44,13 @@ END $$;
 CREATE INDEX IF NOT EXISTS tables_open ON pmesh.tables (id) WHERE open;
 
 -- All that guards have written where this client can read it with no guard, and so may be in whatever
--- it writes. It is kept for the statement, whose end clears the setting.
+-- it writes. The mark for other members' data stays with its row, as consent binds no such client.
+-- The result is kept for the statement, whose end clears the setting.
 CREATE OR REPLACE FUNCTION pmesh.handed_out() RETURNS text LANGUAGE plpgsql SET jit = off AS $$
 BEGIN
   RETURN set_config('pmesh.handed', coalesce((
     SELECT string_agg(DISTINCT part, ',') FROM pmesh.tables, unnest(string_to_array(high_water || ',' || floor, ',')) part
-    WHERE open AND CASE WHEN part <> ALL ('{-,*,EAA}') THEN EXISTS (
+    WHERE open AND CASE WHEN part <> ALL (ARRAY['-', '*', 'EAA', '{strangers}']) THEN EXISTS (
       SELECT FROM (SELECT pmesh.views_on(rel) UNION ALL SELECT unnest(pmesh.parts(rel))) ways (way), pg_roles r
       WHERE CASE WHEN pg_has_role(session_user, r.oid, 'MEMBER') THEN has_any_column_privilege(r.oid, way, 'SELECT') END) END
     ), '-'), true);

@@ -28,7 +28,7 @@ class LabelsReadApartTest extends OnDatabase {
       try (Scope zone = site.enter("matcher", "religion")) {
         Site.run(site.connection("matcher"), "UPDATE notes SET n = 1 WHERE id = 1");
       }
-      site.waiting(() -> thaw.complete(true));
+      var unused = site.waiting(() -> thaw.complete(true));
 
       try (Scope zone = site.enter("ads")) {
         Connection ads = site.connection("ads");

@@ -141,4 +141,18 @@ class OldClientsTest extends OnOwnDatabase {
     enrol();
     assertThat(site.write(rises, "religion").rows()).containsExactly("1");
   }
+
+  @Test
+  void theMarkForOtherMembersDataStaysWithItsRow() throws SQLException {
+    String policy =
+        "consent: {ads: opt_out}\nsubjects: {members: id, notes: id}\n"
+            + Site.POLICY
+            + "  notes: []\n";
+    site.mesh.apply(opening("notes", policy));
+    enrol();
+    site.write("INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1");
+    unguarded("INSERT INTO notes VALUES (3, 'his own')");
+
+    assertThat(site.ask("ads", "SELECT body FROM notes").rows()).containsExactly("his own");
+  }
 }
