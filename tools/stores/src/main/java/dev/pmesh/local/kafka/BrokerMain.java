@@ -133,8 +133,7 @@ public final class BrokerMain {
     KafkaNode node = KafkaNode.of(config, commit);
     Loading.holdMetrics();
     OwnSession.keep(node.broker());
-    exit.include(node);
-    node.controller().startup();
+    exit.startController(node);
     LocalController controller = new LocalController(node.controller());
     PeerWatch watch = PeerWatch.start(cluster, index, status, controller);
     Handback.start(controller);
@@ -197,13 +196,14 @@ public final class BrokerMain {
       this.heirs = heirs;
     }
 
-    /** Call before the node starts. */
-    synchronized void include(KafkaNode starting) throws IOException {
+    /** A stop waits for this, as Kafka would take it for a fatal fault. */
+    synchronized void startController(KafkaNode starting) throws IOException {
       if (begun) {
         throw new IOException("it is being stopped");
       }
       heirs.dropFarewell();
       node = starting;
+      starting.controller().startup();
     }
 
     synchronized void stop() {

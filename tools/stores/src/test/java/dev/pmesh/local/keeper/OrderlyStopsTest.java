@@ -3,6 +3,7 @@ package dev.pmesh.local.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.local.Ports;
+import dev.pmesh.local.witness.Farewell;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,8 @@ class OrderlyStopsTest extends Failovers {
     Node left = without(primary).get(0);
     Node third = without(primary).get(1);
     left.keeper().stop();
+    assertThat(Farewell.read(left.server().data().resolve("pmesh_farewell")).map(Farewell::heirs))
+        .contains(List.of(shard.indexOf(primary.server().name())));
     third.keeper().kill();
     left.keeper().start();
 
