@@ -195,6 +195,13 @@ public final class Contents {
         });
   }
 
+  /** Stamps a file, or all in a folder. */
+  static void stampAll(String path, Label label) throws IOException {
+    if (!Exits.isPublic(label)) {
+      eachFile(path, file -> stamp(file, label));
+    }
+  }
+
   /** The label of a file, or of all in a folder. */
   static Label labelUnder(String path) throws IOException {
     Label[] all = {labelOf(path)};

@@ -133,6 +133,7 @@ public final class FileNameWeaving implements Weaving {
       if (!held.covers(now)) {
         checkChange(moves, now, source, target.get());
       }
+      Contents.stampAll(source, ofTheChoice(target.get()));
       passed = true;
       return new Begun(now, change);
     } finally {
@@ -140,6 +141,12 @@ public final class FileNameWeaving implements Weaving {
         endChange(change);
       }
     }
+  }
+
+  /** Data may have chosen which file comes into a place, so that has its bringer's label too. */
+  private static Label ofTheChoice(String target) {
+    Zone zone = Exits.uncheckedWriter();
+    return zone == null || Places.labelOf(target) == null ? Label.PUBLIC : zone.label();
   }
 
   private static void checkChange(boolean moves, Label held, String source, String target)
@@ -247,7 +254,7 @@ public final class FileNameWeaving implements Weaving {
     static @Nullable Object[] enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
         NewName change = begin(true, source.getPath(), target::getPath).change();
-        return new @Nullable Object[] {change, Names.expectReplacement(target)};
+        return new @Nullable Object[] {change, Names.expectFrom(source, target)};
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
@@ -300,6 +307,7 @@ public final class FileNameWeaving implements Weaving {
         case "copy" -> {
           held = Contents.labelOf(first.toString());
           checkNewName(held, second, null);
+          held = held.join(ofTheChoice(second.toString()));
         }
         // To another file system, a move is a copy.
         default -> {
@@ -309,7 +317,11 @@ public final class FileNameWeaving implements Weaving {
         }
       }
       Runnable name =
-          method.startsWith("create") ? Names.expect(first) : Names.expectReplacement(second);
+          switch (method) {
+            case "createSymbolicLink" -> Names.expect(first);
+            case "createLink" -> Names.expectFrom(second, first);
+            default -> Names.expectFrom(first, second);
+          };
       Contents.Arrival arrival =
           Exits.isPublic(held) || isAFolder(first)
               ? null

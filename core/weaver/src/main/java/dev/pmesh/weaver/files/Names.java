@@ -43,13 +43,23 @@ final class Names {
     return file.exists() ? null : expect(file, zone.label());
   }
 
-  /** As {@link #expect}, for a call that may put another file under the name, which stays. */
-  static @Nullable Runnable expectReplacement(Object path) throws IOException {
+  /**
+   * As {@link #expect}, for a call that may put another file under the name, which stays. A link
+   * brings along the label that its folder has kept for it, and that of the code that chose it.
+   */
+  static @Nullable Runnable expectFrom(Object source, Object path) throws IOException {
     File file = new File(path.toString()).getAbsoluteFile();
-    if (!Exits.everGuarded() || !(file.exists() || isALink(file))) {
-      return expect(path);
+    if (!Exits.everGuarded()) {
+      return null;
     }
-    Label kept = labelOf(file);
+    File from = new File(source.toString());
+    boolean replaces = file.exists() || isALink(file);
+    boolean isLink = isALink(from);
+    Zone zone = isLink || !replaces ? Exits.uncheckedWriter() : null;
+    Label kept =
+        (zone == null ? Label.PUBLIC : zone.label())
+            .join(replaces ? labelOf(file) : Label.PUBLIC)
+            .join(isLink ? labelOf(from) : Label.PUBLIC);
     return Exits.isPublic(kept) ? null : expect(file, kept);
   }
 

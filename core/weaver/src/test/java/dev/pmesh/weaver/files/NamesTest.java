@@ -181,4 +181,19 @@ class NamesTest {
     assertThat(raises(skipAll, secret)).isTrue();
     assertThat(raises(skipAll, open)).isFalse();
   }
+
+  @Test
+  void aLinkKeepsItsLabelInAnotherFolder() throws Exception {
+    for (boolean labelled : List.of(true, false)) {
+      Path staged = Files.createTempDirectory(dir, "").resolve("staged");
+      Path now = Files.createTempDirectory(dir, "").resolve("now");
+      if (labelled) {
+        app.withFaith(() -> Files.createSymbolicLink(staged, Path.of(FAITH)));
+      } else {
+        app.inPublic(() -> Files.createSymbolicLink(staged, Path.of("hiking")));
+      }
+      app.inPublic(() -> Files.move(staged, now));
+      assertThat(raises(Files::readSymbolicLink, now)).isEqualTo(labelled);
+    }
+  }
 }

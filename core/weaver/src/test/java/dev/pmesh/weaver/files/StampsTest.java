@@ -96,6 +96,26 @@ class StampsTest {
   }
 
   @Test
+  void aFileHasTheLabelOfTheCodeThatChoseIt() throws Exception {
+    for (boolean moves : List.of(true, false)) {
+      for (boolean labelled : List.of(true, false)) {
+        Path template = dir.resolve("template" + moves + labelled);
+        Path now = dir.resolve("now" + moves + labelled);
+        app.inPublic(() -> Files.writeString(template, FAITH));
+        GuardedProcess.Step bring =
+            moves ? () -> Files.move(template, now) : () -> Files.copy(template, now);
+        if (labelled) {
+          app.withFaith(bring);
+        } else {
+          app.inPublic(bring);
+        }
+        assertThat(app.labelAfter(() -> Files.readString(now)))
+            .isEqualTo(labelled ? app.mesh.label("religion") : Label.PUBLIC);
+      }
+    }
+  }
+
+  @Test
   void aFileThatIsNamedAsCodeIs() throws Exception {
     for (String ending : List.of(".jar", ".war", ".class")) {
       Path secret = dir.resolve("secret" + ending);
