@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `AgentStartTest.alsoIfThatRegistersACleanerForEachClassAsSpringBootsDoes` hung without the fix, until Maven gave up. Its loader is now in no package of Boot's.
+**Test.** `AgentStartTest.alsoIfThatRegistersACleanerForEachClassAsSpringBootsDoes` hung without the fix, until Maven gave up. Its loader is now in no package of Boot's. That passed before the second fix too, as other advice happened to load the same classes first.

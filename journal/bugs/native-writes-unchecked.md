@@ -9,6 +9,6 @@ To check at the library's loading, against all that the process will hold, would
 
 **Cost.** A library with native code needs an entry before labelled requests can use it, and each such call is a check.
 
-**Still open.** Listed frameworks' native code is trusted as their Java is. A native method that is called through reflection or a supertype, and a foreign handle made before the agent starts, are not checked.
+**Still open.** Listed frameworks' native code is trusted as their Java is. A native method that is called by a method handle, and a foreign handle made before the agent starts, are not checked.
 
 **Test.** `NativeCodeTest`.

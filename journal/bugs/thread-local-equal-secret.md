@@ -4,6 +4,6 @@
 
 **Cause.** Any equal value counted as a reset, so that a flag that is cleared would not label later requests.
 
-**Fix.** It is a reset only if the code has it as a constant, or if this request found it there. To compare identities would not do: literals, enums and small numbers are shared.
+**Fix.** It is a reset only if the code has it as a constant, or if this request read or replaced it. To compare identities would not do: literals, enums and small numbers are shared.
 
-**Cost.** A helper that is passed the constant by its caller, and never read the slot, leaves a label. **Test.** `ThreadLocalsTest` and `OpenBugsTest`.
+**Cost.** The first version [blocked requests after a reset through a setter](thread-local-setter-sticks.md). **Test.** `ThreadLocalsTest` and `OpenBugsTest`.

@@ -16,7 +16,13 @@ public final class NativeExit {
   private final LocalExit exit;
   private final Replies replies;
 
-  public NativeExit(String name) {
+  /** A package's classes share one library, and so one sink. */
+  public static NativeExit ofClass(String name) {
+    int dot = name.lastIndexOf('.');
+    return new NativeExit(dot < 0 ? name : name.substring(0, dot) + ".*");
+  }
+
+  NativeExit(String name) {
     this.exit = LocalExit.nativeCode(name);
     this.replies = new Replies(List.of("native:" + name), exit);
   }

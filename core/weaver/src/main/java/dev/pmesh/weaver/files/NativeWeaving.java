@@ -42,7 +42,7 @@ public final class NativeWeaving implements Weaving {
     }
   }
 
-  /** The sink has the name of the class that has made the handle. */
+  /** The sink has the package of the class that has made the handle. */
   static final class Downcall {
     @Advice.OnMethodExit(inline = false)
     @Advice.AssignReturned.ToReturned
@@ -66,7 +66,7 @@ public final class NativeWeaving implements Weaving {
       return MethodHandles.foldArguments(
           plain,
           MethodHandles.lookup()
-              .bind(new NativeExit(maker), "call", MethodType.methodType(void.class)));
+              .bind(NativeExit.ofClass(maker), "call", MethodType.methodType(void.class)));
     }
   }
 }

@@ -36,6 +36,10 @@ final class Arguments {
       return 1;
     }
 
+    if (owner.startsWith("io/netty/buffer/") && name.matches("(read|get)Bytes")) {
+      int to = name.equals("getBytes") ? 1 : 0;
+      return to < types.length && Code.isReference(types[to]) ? to : -1;
+    }
     if (name.equals("merge")
         && types.length > 1
         && types[types.length - 1].getInternalName().endsWith("$Builder")) {

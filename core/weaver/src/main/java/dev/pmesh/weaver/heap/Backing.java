@@ -5,6 +5,7 @@ import dev.pmesh.weaver.authors.Treatment;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.PerClass;
 import java.io.Flushable;
+import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
@@ -57,6 +58,12 @@ final class Backing {
 
   private static final Set<String> UNTYPED_LINKS =
       Set.of("java.util.Arrays$ArrayList.a", "java.nio.DirectByteBuffer.att");
+
+  /** What Netty's buffers may have been wrapped around. */
+  private static final Set<String> WRAPPED =
+      Set.of(
+          "io.netty.buffer.UnpooledHeapByteBuf.array",
+          "io.netty.buffer.UnpooledDirectByteBuf.buffer");
 
   /** The fields by which a DOM's node leads to its document, and a slice to Netty's buffer. */
   private static final Pattern TO_THE_WHOLE =
@@ -134,7 +141,9 @@ final class Backing {
     this.entry = Map.Entry.class.isAssignableFrom(type);
 
     // Such as a client's compressor, which keeps nothing itself and writes to its caller's buffer.
-    boolean relays = Flushable.class.isAssignableFrom(base) && Keeping.mayBeStamped(base.getName());
+    boolean relays =
+        (Flushable.class.isAssignableFrom(base) || InputStream.class.isAssignableFrom(base))
+            && Keeping.mayBeStamped(base.getName());
     Field field = hashTable || (inert && !relays) ? null : linkOf(base, container && !inert);
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
     this.arrays =
@@ -199,7 +208,8 @@ final class Backing {
   }
 
   private static boolean leadsToTheWhole(Field field) {
-    return TO_THE_WHOLE.matcher(field.getType().getName() + " " + field.getName()).matches();
+    return TO_THE_WHOLE.matcher(field.getType().getName() + " " + field.getName()).matches()
+        || WRAPPED.contains(field.getDeclaringClass().getName() + "." + field.getName());
   }
 
   private static boolean isAnOutput(Field field) {

@@ -319,9 +319,12 @@ final class CallWeaver {
     return code;
   }
 
-  /** Whether the only argument of a {@code set} is written out in the code. */
+  /**
+   * Whether the only argument of a thread local's or a semaphore's method is written out in the
+   * code.
+   */
   private boolean givesAConstant() {
-    if (!call.name.equals("set")) {
+    if (types.length != 1 || !call.name.matches("set|release|(tryA|a)cquire\\w*")) {
       return false;
     }
     int at = body.steps.indexOf(step) - 1;

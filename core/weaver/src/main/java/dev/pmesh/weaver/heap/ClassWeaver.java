@@ -30,6 +30,7 @@ final class ClassWeaver {
         Shadows.addTo(type);
       }
       weave(type, loader, tooLarge);
+      NativeCall.wrapOverrides(type, loader, loaded);
       if (loaded != null) {
         Code.prepareToRedefine(type);
         Code.restoreParameterNames(type, loader);

@@ -157,6 +157,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected void onInvokeNative(Member method) {
+    NativeCall.byReflection(method);
+  }
+
+  @Override
   protected void onShow(Object argument, int site) {
     Shown.show(argument, Site.numbered(site));
   }

@@ -69,6 +69,7 @@ public final class HeapBarriers implements Weaving {
     Backing.listThePlain();
     rehearse();
     instrumentation.addTransformer(transformer, true);
+    NativeCall.allowWrapping(instrumentation, transformer);
     retransform(
         instrumentation,
         Arrays.stream(instrumentation.getAllLoadedClasses())

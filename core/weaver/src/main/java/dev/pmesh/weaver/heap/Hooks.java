@@ -9,6 +9,7 @@ import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.lang.reflect.Modifier;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -241,6 +242,15 @@ public abstract class Hooks extends SlowPaths {
   public static void writeFound(@Nullable Object array) {
     if (array != null && mayBeStamped(array)) {
       writeSlowly(array);
+    }
+  }
+
+  /** Reflection is about to call it. */
+  public static void invoking(Member method) {
+    if (on
+        && Modifier.isNative(method.getModifiers())
+        && method.getDeclaringClass().getClassLoader() != null) {
+      slow.onInvokeNative(method);
     }
   }
 

@@ -221,6 +221,7 @@ final class JdkWeaver {
 
   private static void weaveInvocation(MethodNode method) {
     if (method.name.equals("invoke")) {
+      method.instructions.insert(Code.of(Code.load(0), Code.hook("invoking")));
       atReturns(method, () -> Code.of(Code.op(DUP), Code.load(0), Code.hook("reflected")));
     }
   }

@@ -3,9 +3,11 @@ package dev.pmesh.weaver.heap;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Treatment;
+import dev.pmesh.weaver.runtime.Reflected;
 import java.io.Flushable;
 import java.lang.reflect.Proxy;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -48,8 +50,8 @@ final class Keeping {
   /** Null if the call neither stores nor reads. */
   static @Nullable Effect effectOf(Call call, Class<?> type, Backing backing) {
     if (Role.COUNTER.covers(type)) {
-      return call.descriptor().startsWith("(I")
-          ? stamping(call, backing)
+      return call.descriptor().startsWith("(I)") && !call.givesAConstant
+          ? stamping(call, null)
           : call.isNamed(COUNTS) ? backing.reading : null;
     }
     if (Thread.class.isAssignableFrom(type)) {
@@ -62,31 +64,65 @@ final class Keeping {
       return null;
     }
     boolean ofJdk = OF_JDK.matcher(type.getName()).matches();
-    if (!ofJdk && Flushable.class.isAssignableFrom(type) && !Role.BUFFER.covers(type)) {
-      return call.isNamed(FILLS) ? relaying(call) : backing.reading;
+    if (Role.BUFFER.covers(type)) {
+      // All code shares the empty one.
+      return type.getSimpleName().equals("EmptyByteBuf")
+          ? null
+          : new OfABuffer(call, call.isNamed(FILLS));
+    }
+    if (!ofJdk && Flushable.class.isAssignableFrom(type)) {
+      return call.isNamed(FILLS) ? writing(call) : backing.reading;
     }
     // What can be closed is a connection or a stream, and passes on all but its settings.
     Pattern stores = ofJdk || AutoCloseable.class.isAssignableFrom(type) ? SETS : Effects.STORES;
-    if (Role.BUFFER.covers(type)
-        ? call.isNamed(FILLS)
-        : call.isNamed(stores) && TAKES_DATA.matcher(call.descriptor()).matches()) {
-      return stamping(call, backing);
+    if (call.isNamed(stores) && TAKES_DATA.matcher(call.descriptor()).matches()) {
+      return stamping(call, call.isUsed() ? backing.reading : null);
     }
     return !ofJdk || call.isNamed(GETS) ? backing.reading : null;
   }
 
-  private static Effect relaying(Call call) {
-    return (stream, first, last) -> {
-      Backing.writeThrough(stream, call);
+  private static Effect writing(Call call) {
+    return (receiver, first, last) -> {
+      Backing.writeThrough(receiver, call);
       return null;
     };
   }
 
-  private static Effect stamping(Call call, Backing backing) {
+  private static Effect stamping(Call call, @Nullable Effect rest) {
     return (receiver, first, last) -> {
-      Stamps.write(backing.innermost(receiver), call);
-      return call.isUsed() ? backing.reading : null;
+      Stamps.write(receiver, call);
+      return rest;
     };
+  }
+
+  /** A composite buffer shares its bytes with each of its parts. */
+  private record OfABuffer(Call call, boolean fills) implements Effect {
+    @Override
+    public @Nullable Effect before(Object buffer, @Nullable Object first, @Nullable Object last) {
+      eachPart(buffer, fills ? part -> Backing.writeThrough(part, call) : Backing::readThrough);
+      return call.isUsed() || !fills ? this : null;
+    }
+
+    @Override
+    public void after(Object buffer, @Nullable Object first, @Nullable Object result) {
+      eachPart(buffer, Backing::readThrough);
+    }
+
+    private void eachPart(Object buffer, Consumer<Object> action) {
+      action.accept(buffer);
+      Object whole = Backing.of(buffer.getClass()).innermost(buffer);
+      // To append writes to none of the parts that are there, which may be shared constants.
+      if (whole instanceof Iterable
+          && (!fills || call.name().startsWith("set"))
+          && Reflected.field(whole, "components") instanceof Object[] components) {
+        for (Object component : components) {
+          Object part = component == null ? null : Reflected.field(component, "srcBuf");
+          if (part != null) {
+            eachPart(part, action);
+          }
+        }
+      }
+    }
   }
 
   /**

@@ -47,7 +47,10 @@ enum Role {
       "java.lang.foreign.MemorySegment",
       "org.slf4j.Marker"),
   /** Plumbing that keeps all that is written to it, until its pool hands it out again. */
-  BUFFER("io.netty.buffer.ByteBuf", "okio.Buffer"),
+  BUFFER(
+      "io.netty.buffer.ByteBuf",
+      "okio.Buffer",
+      "org.apache.kafka.common.utils.(internals.)?ByteBufferOutputStream"),
   /** Plumbing that keeps the sum of the numbers that it is given. */
   COUNTER("java.util.concurrent.Semaphore"),
   /** It keeps the first of equal objects, for all who bring another. */

@@ -39,6 +39,8 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract Runnable onLend(Object argument, int terms, int site, @Nullable Object others);
 
+  protected abstract void onInvokeNative(Member method);
+
   protected abstract void onShow(Object argument, int site);
 
   protected abstract void onReflected(Object value, Member source);

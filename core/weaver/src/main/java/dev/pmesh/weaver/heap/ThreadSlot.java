@@ -19,7 +19,7 @@ final class ThreadSlot {
    * What is known of one thread's value.
    *
    * @param neutral a flag or number that was there with no label, to which code may reset it
-   * @param finder the last request that read that value, and so can put back what it found
+   * @param finder the last request that read or replaced that value, and so can put it back
    */
   private record Content(@Nullable Stamp stamp, @Nullable Object neutral, long finder) {}
 
@@ -62,20 +62,29 @@ final class ThreadSlot {
     return Actor.request(Custody.peekZone());
   }
 
-  /** A value that happens to equal the neutral one is no reset, and has its writer's label. */
+  /**
+   * A value that happens to equal the neutral one is no reset, and has its writer's label. To set a
+   * flag as it is changes nothing.
+   */
   private static void write(
       Object local, @Nullable Object value, @Nullable Stamp stamp, boolean constant) {
     ThreadLocal<@Nullable Content> shadow = shadow(local);
     Content before = shadow.get();
     Object neutral = before == null ? null : before.neutral;
+    boolean untouched = before != null && before.stamp == null;
     long finder = before == null ? Stamp.SEVERAL : before.finder;
-    boolean mayReset = constant || (finder != Stamp.SEVERAL && finder == request());
+    boolean mayReset =
+        constant
+            || (finder != Stamp.SEVERAL && finder == request())
+            || (untouched && (value instanceof Boolean || value instanceof Enum));
     if (value == null) {
       shadow.set(null);
     } else if (isScalar(value) && (stamp == null || (mayReset && value.equals(neutral)))) {
       shadow.set(new Content(null, value, request()));
     } else {
-      shadow.set(new Content(value instanceof Sealed ? null : stamp, neutral, finder));
+      shadow.set(
+          new Content(
+              value instanceof Sealed ? null : stamp, neutral, untouched ? request() : finder));
     }
   }
 

@@ -31,8 +31,18 @@ class NativeCodeTest {
     static native int mkdir(String path, int mode);
   }
 
+  private static void byReflection(String path, int mode) {
+    try {
+      Libc.class.getDeclaredMethod("mkdir", String.class, int.class).invoke(null, path, mode);
+    } catch (ReflectiveOperationException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   private static List<ObjIntConsumer<String>> ways() {
     return List.of(
+        NativeCodeTest::byReflection,
+        Folders.inNativeCode()::mkdir,
         (path, mode) -> assertThat(Libc.mkdir(path, mode)).isZero(),
         Libc::mkdir,
         (path, mode) ->
@@ -56,7 +66,8 @@ class NativeCodeTest {
         assertThat(secret).doesNotExist();
       }
       app.mesh.apply(
-          GuardedProcess.policy("native:c", "matchmaking", "native:dev.*", "matchmaking"));
+          GuardedProcess.policy(
+              "native:c", "matchmaking", "native:dev.pmesh.weaver.heap.*", "matchmaking"));
       for (ObjIntConsumer<String> way : ways) {
         Path secret = dir.resolve("secret" + ways.indexOf(way));
         app.withFaith(() -> way.accept(secret.toString(), 0700));
@@ -101,5 +112,16 @@ class NativeCodeTest {
             .get(0)
             .getMethod("downcallHandle", types.get(4), types.get(2), types.get(5).arrayType())
             .invoke(linker, address.orElseThrow(), shape, Array.newInstance(types.get(5), 0));
+  }
+
+  @Test
+  void oneClassOfALibraryCannotBeListedAlone(@TempDir Path dir) throws Exception {
+    try (var app = new GuardedProcess("native:" + Libc.class.getName(), "matchmaking")) {
+      ObjIntConsumer<String> way = ways().get(0);
+      app.withFaith(
+          () ->
+              assertThatThrownBy(() -> way.accept(dir + "/secret", 0700))
+                  .hasMessageContaining("\"native:dev.pmesh.weaver.heap.*\""));
+    }
   }
 }

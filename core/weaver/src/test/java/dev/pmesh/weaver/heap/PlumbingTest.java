@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import ch.qos.logback.classic.LoggerContext;
 import com.google.common.collect.Interners;
+import dev.pmesh.testkit.contract.TransferContract.Step;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -19,6 +21,7 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.channels.Channels;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -179,5 +182,41 @@ class PlumbingTest extends PlacesFixture {
         SimpleMeterRegistry::new,
         (registry, s) -> registry.counter("views", "believes", s.isEmpty() ? "no" : "yes"),
         SimpleMeterRegistry::getMeters);
+  }
+
+  @Test
+  void aBulkheadAndAnEmptyBufferKeepNothing() throws Exception {
+    Semaphore bulkhead = new Semaphore(1);
+    Step use =
+        () -> {
+          assertThat(bulkhead.tryAcquire(1)).isTrue();
+          bulkhead.release(1);
+          assertThat(bulkhead.availablePermits()).isOne();
+          assertThat(Unpooled.EMPTY_BUFFER.writeBytes(new byte[0]).readableBytes()).isZero();
+        };
+    assertRaises(
+        () -> {
+          readReligion();
+          use.run();
+        });
+    assertDoesNotRaise(use);
+  }
+
+  @Test
+  void whatSharesABuffersBytes() throws Exception {
+    byte[] array = new byte[64];
+    ByteBuf buffer = Unpooled.wrappedBuffer(array);
+    var stream = new ByteBufInputStream(buffer);
+    var composite = Unpooled.compositeBuffer().addComponent(true, buffer);
+    List<Step> reads =
+        List.of(() -> Arrays.toString(array), stream::read, () -> composite.toString(UTF_8));
+    for (Step read : reads) {
+      assertDoesNotRaise(read);
+    }
+    request(() -> Unpooled.copiedBuffer(readReligion(), UTF_8).readBytes(buffer, 0, 4));
+    for (Step read : reads) {
+      assertRaises(read);
+    }
+    assertCarries(okio.Buffer::new, okio.Buffer::writeUtf8, okio.Buffer::size);
   }
 }

@@ -166,4 +166,24 @@ class ThreadLocalsTest extends MeshFixture {
     LocaleContextHolder.resetLocaleContext();
     assertDoesNotRaise(LocaleContextHolder::getLocale);
   }
+
+  private void set(Object value) {
+    local.set(value);
+  }
+
+  @Test
+  void aResetThroughASetterLeavesNoLabel() throws Exception {
+    for (List<?> states : List.of(List.of("primary", "replica"), List.of(false, true))) {
+      local.set(states.get(0));
+      request(
+          () -> {
+            readReligion();
+            set(states.get(1));
+            set(states.get(0));
+          });
+      assertDoesNotRaise(local::get);
+    }
+    request(() -> set(readReligion().isEmpty()));
+    assertDoesNotRaise(local::get);
+  }
 }
