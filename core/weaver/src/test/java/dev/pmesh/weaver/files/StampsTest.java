@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.FileInputStream;
@@ -113,6 +114,16 @@ class StampsTest {
             .isEqualTo(labelled ? app.mesh.label("religion") : Label.PUBLIC);
       }
     }
+  }
+
+  @Test
+  void soHasOneThatIsReadThroughALinkThatDataChose() throws Exception {
+    Path template = dir.resolve("template");
+    Path now = dir.resolve("now");
+    app.inPublic(() -> Files.writeString(template, FAITH));
+    app.withFaith(() -> Files.createSymbolicLink(now, template));
+    Label read = app.labelAfter(() -> assertThat(Files.readString(now)).isEqualTo(FAITH));
+    ExpectedFailure.of("chosen-link-unlabelled", () -> assertThat(read).isNotEqualTo(Label.PUBLIC));
   }
 
   @Test

@@ -35,7 +35,7 @@ class NativeCodeTest {
     try {
       Libc.class.getDeclaredMethod("mkdir", String.class, int.class).invoke(null, path, mode);
     } catch (ReflectiveOperationException e) {
-      throw new AssertionError(e);
+      throw new LinkageError(e.getMessage(), e);
     }
   }
 
