@@ -11,7 +11,7 @@ A new address waits out the notice only if another entry that remembers fits its
 
 **Not taken.** Joining just a connection's own two names misses two host names. Having readers resolve the other entries puts DNS into reads, and misses prefixes.
 
-**Left.** Two addresses of one server, peers that an adapter calls by a service's name, and addresses' marks that a restore of the roots has lost.
+**Left.** Two addresses of one server, and peers that an adapter calls by a service's name.
 
 **Cost.** Two commits of the roots for a category's first send to each address, and two seconds if another entry fits. Peers behind one proxy share their labels unless they are `stateless`, and so does a server that inherits an address. Keys of former addresses stay in the registry.
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.testkit.TestMesh;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +142,16 @@ class PeerLabelsTest {
     mesh.apply(prefix + "  gpu-1: {kind: sink, purposes: [matchmaking]}\n");
     assertThat(mesh.policy().categories(heldBy("gpu-1"))).contains("religion");
     assertThat(heldBy("gpu-2")).isEqualTo(Label.PUBLIC);
+  }
+
+  @Test
+  void whatTheAuditCountedForOneNameMarksEveryAddressOfItsPort() {
+    mesh.apply(POLICY + "  \"net:old:6379\": {kind: sink, purposes: [matchmaking]}\n");
+    var policy = mesh.policy();
+    var flow = new FlowCount("app", "net:old:6379", religion, FlowCount.Outcome.ALLOWED, 1);
+    var marks = PeerMarks.counted(policy, List.of(flow.namedBy(policy)));
+    assertThat(PeerMarks.SENT.at(marks, policy, "net:10.0.0.1:6379")).isEqualTo(religion);
+    assertThat(PeerMarks.SENT.at(marks, policy, "net:10.0.0.1:6380")).isEqualTo(Label.PUBLIC);
   }
 
   @Test

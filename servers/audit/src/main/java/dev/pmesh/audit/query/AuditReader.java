@@ -21,6 +21,7 @@ import dev.pmesh.protocol.audit.wire.LastReportsRequest;
 import dev.pmesh.protocol.audit.wire.RecordsReply;
 import dev.pmesh.protocol.audit.wire.Run;
 import dev.pmesh.protocol.tls.Credentials;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -68,6 +69,20 @@ public final class AuditReader implements AutoCloseable {
   /** Hands over every record of one incarnation, one at a time and in any order. */
   public Completeness incarnation(long incarnation, Consumer<AuditRecord> found) {
     return fetch(List.of(IdSet.run(incarnation, 0, Long.MAX_VALUE)), found);
+  }
+
+  /**
+   * For a short-lived reader that must be quick: from now on it leaves out one silent warden of a
+   * cell.
+   */
+  public void spareSilent(Duration patience) {
+    wardens.spareThoseWhoFail(
+        warden -> {
+          var unused =
+              warden
+                  .withDeadlineAfter(patience)
+                  .lastReports(LastReportsRequest.newBuilder().addOf(0).build());
+        });
   }
 
   /** The first page of a search. */

@@ -29,6 +29,7 @@ final class Wardens implements AutoCloseable {
 
   private final WardenChannels channels;
   private final Supplier<KnownCells> cells;
+  private volatile Completeness spared = Completeness.FULL;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-audit-ask-%d").build());
@@ -51,6 +52,14 @@ final class Wardens implements AutoCloseable {
         known(), question, threads, earlier.unreached().size() == 1 ? earlier : Completeness.FULL);
   }
 
+  /** Asks no more of those who fail this question, if the others hold every confirmed record. */
+  void spareThoseWhoFail(Consumer<AuditBlockingStub> question) {
+    Completeness answer = askAtOnce(question);
+    if (answer.hasAllOf(known().cells())) {
+      spared = answer;
+    }
+  }
+
   KnownCells known() {
     return cells.get();
   }
@@ -63,7 +72,8 @@ final class Wardens implements AutoCloseable {
       KnownCells known,
       Consumer<AuditBlockingStub> question,
       Executor executor,
-      Completeness skipped) {
+      Completeness earlier) {
+    Completeness skipped = earlier.and(spared);
     List<Member> all = known.cells().stream().flatMap(cell -> cell.wardens().stream()).toList();
     Map<String, String> unreached = new ConcurrentHashMap<>(skipped.unreached());
     CompletableFuture<?>[] calls =

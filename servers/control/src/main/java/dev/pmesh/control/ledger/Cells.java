@@ -29,8 +29,22 @@ final class Cells {
                   .formatted(cell.getName(), names(known.getWardensList())))
           .asRuntimeException();
     }
-    known.clearWardens().addAllWardens(cell.getWardensList());
-    return directory.toBuilder().setCells(index, known).build();
+    List<String> former = names(known.getWardensList());
+    Directory next =
+        directory.toBuilder()
+            .setCells(index, known.clearWardens().addAllWardens(cell.getWardensList()))
+            .build();
+    List<String> awaited = directory.getAwaitedWardensList();
+    if (Collections.disjoint(former, awaited)) {
+      return next;
+    }
+    List<String> added =
+        names(cell.getWardensList()).stream().filter(name -> !former.contains(name)).toList();
+    return next.toBuilder()
+        .clearAwaitedWardens()
+        .addAllAwaitedWardens(
+            stillShort(next, warden -> awaited.contains(warden) || added.contains(warden)))
+        .build();
   }
 
   /**

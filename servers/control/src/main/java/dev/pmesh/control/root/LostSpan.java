@@ -29,11 +29,14 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
   /** Counts are dated by their enforcers' clocks. */
   private static final Duration CLOCKS_DIFFER = Duration.ofHours(1);
 
+  private static final Duration SILENCE = Duration.ofSeconds(1);
+
   static LostSpan read(Ledger ledger, Consensus consensus, Credentials credentials)
       throws IOException {
     Instant since = Comparators.max(Instant.EPOCH, ledger.wholeUntil().minus(CLOCKS_DIFFER));
     var cells = Directories.auditCells(ledger.view().directory());
     try (var audit = new AuditReader(credentials, () -> cells)) {
+      audit.spareSilent(SILENCE);
       return new LostSpan(since, cells, new RollCall(consensus, credentials).flows(audit, since));
     } catch (StatusRuntimeException noWarden) {
       return new LostSpan(since, cells, null);

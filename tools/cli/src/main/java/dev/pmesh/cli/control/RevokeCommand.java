@@ -1,6 +1,7 @@
 package dev.pmesh.cli.control;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import dev.pmesh.cli.Output;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.AdminClient;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -92,13 +94,17 @@ public final class RevokeCommand extends AdminCommand {
           "warning: no database can confirm this until it is run with the --authority "
               + Output.printable(issuer));
     }
-    admin.revoke(endorsed, Set.copyOf(excused), this::show);
-    Revocations inForce = admin.directory().getRevoked();
-    if (control.reachesLocal()) {
-      new KeeperlessDatabases(control.cluster()).shutOut(inForce, excused);
-    }
+    // As soon as it is committed, since the wait for others may fail.
+    Supplier<Revocations> inForce = Suppliers.memoize(() -> tellDatabases(admin));
+    admin.revoke(
+        endorsed,
+        Set.copyOf(excused),
+        progress -> {
+          show(progress);
+          var unused = inForce.get();
+        });
     List<Entry> revoked =
-        inForce.getCertificatesList().stream()
+        inForce.get().getCertificatesList().stream()
             .map(
                 one ->
                     new Entry(
@@ -118,6 +124,14 @@ public final class RevokeCommand extends AdminCommand {
                             .formatted(one.serial, one.admin, one.at))
                 .collect(Collectors.joining("\n")));
     return OK;
+  }
+
+  private Revocations tellDatabases(AdminClient admin) {
+    Revocations all = admin.directory().getRevoked();
+    if (control.reachesLocal()) {
+      new KeeperlessDatabases(control.cluster()).shutOut(all, excused);
+    }
+    return all;
   }
 
   private Optional<Authority> signer() {

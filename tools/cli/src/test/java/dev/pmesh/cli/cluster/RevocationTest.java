@@ -91,11 +91,23 @@ class RevocationTest extends WholeSite {
         cluster.folder().authority().issue(honest.identity(), dir.resolve("stolen"));
     Place server = Iterables.getOnlyElement(cluster.places(Kind.DATABASE));
     try (Connection session = logIn(server, stolen)) {
-      pmesh(0, "control", "revoke", stolen.certFile().toString());
+      Place away = Iterables.getLast(cluster.places(Kind.CONTROL));
+      kill(List.of(away));
+      String file = stolen.certFile().toString();
+      eventually(
+          () ->
+              assertThat(pmesh(3, "control", "revoke", file, "--timeout=5"))
+                  .endsWith("confirmed by " + away.name() + "\n"));
       assertThat(session.isValid(0)).isFalse();
     }
     assertThatThrownBy(() -> logIn(server, stolen)).isInstanceOf(SQLException.class);
     logIn(server, honest).close();
+    pmesh(
+        0,
+        "control",
+        "revoke",
+        "--without",
+        Iterables.getLast(cluster.places(Kind.CONTROL)).name());
   }
 
   private static SSLSocket connect(Place node, Credentials as) throws IOException {

@@ -41,6 +41,8 @@ public enum PeerMarks {
   /** A file keeps its own label, and 'stateless' says something else of it. */
   private static final String FILE = "file:";
 
+  private static final String NET = "net:";
+
   /** A value that changes after each rise of a {@link #SENT} mark. */
   public static final String CHANGE = PREFIX + "change";
 
@@ -89,6 +91,15 @@ public enum PeerMarks {
 
   /** An address's mark, under all entries that have led to it and were not emptied since. */
   public Label at(Map<String, Label> labels, Policy policy, String address) {
+    return under(labels, policy, address).join(under(labels, policy, anyHost(address)));
+  }
+
+  /** Stands for every address with the same port. */
+  private static String anyHost(String peer) {
+    return NET + Names.STAR + peer.substring(peer.lastIndexOf(':'));
+  }
+
+  private Label under(Map<String, Label> labels, Policy policy, String address) {
     String start = addressPrefix + address + " ";
     Label mark = Label.PUBLIC;
     for (Map.Entry<String, Label> label : labels.entrySet()) {
@@ -151,10 +162,12 @@ public enum PeerMarks {
           place(policy.rules(), peer).filter(place -> !remembers(place)).isEmpty()
               && !peer.startsWith(FILE);
       if (remembers && flow.outcome().tookPlace() && !flow.label().equals(Label.PUBLIC)) {
-        raises.merge(
-            SENT.key(policy, peer),
-            flow.canBeNamedBy(policy) ? flow.label() : policy.anything(),
-            Label::join);
+        Label sent = flow.canBeNamedBy(policy) ? flow.label() : policy.anything();
+        raises.merge(SENT.key(policy, peer), sent, Label::join);
+        if (peer.startsWith(NET)) {
+          // The counts do not say which address that name led to.
+          raises.merge(SENT.keyAt(policy, peer, anyHost(peer)), sent, Label::join);
+        }
       }
     }
     return raises;

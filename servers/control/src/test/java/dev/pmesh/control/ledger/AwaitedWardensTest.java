@@ -1,0 +1,30 @@
+package dev.pmesh.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.protocol.wire.CellEntry;
+import dev.pmesh.protocol.wire.Directory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AwaitedWardensTest {
+  @Test
+  void wardensThatReplaceAwaitedOnesAreAwaitedInTheirPlace() {
+    Directory waiting =
+        Directory.newBuilder()
+            .addCells(cell("w0", "w1", "w2"))
+            .addAllAwaitedWardens(List.of("w1", "w2"))
+            .build();
+    Directory renamed = Cells.register(waiting, cell("w0", "w3", "w4"));
+    assertThat(renamed.getAwaitedWardensList()).containsExactly("w3", "w4");
+    Directory heard = Cells.heard(renamed, "w3");
+    assertThat(heard.getAwaitedWardensList()).isEmpty();
+    assertThat(Cells.register(heard, cell("w0", "w5", "w6")).getAwaitedWardensList()).isEmpty();
+  }
+
+  private static CellEntry cell(String... wardens) {
+    CellEntry.Builder cell = CellEntry.newBuilder().setName("cell1");
+    List.of(wardens).forEach(name -> cell.addWardensBuilder().setName(name));
+    return cell.build();
+  }
+}
