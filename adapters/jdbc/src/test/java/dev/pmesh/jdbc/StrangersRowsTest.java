@@ -178,6 +178,18 @@ class StrangersRowsTest extends OnDatabase {
   }
 
   @Test
+  void aRowThatHasNoMemberForAWhileKeepsHerData() throws SQLException {
+    request("job", "UPDATE t_photos SET owner = NULL WHERE id = 10");
+    request(
+        "job",
+        "INSERT INTO t_photos VALUES (20, NULL) ON CONFLICT (id) DO UPDATE SET owner = excluded.owner");
+    request("1", "INSERT INTO t_photos VALUES (11, 1, 'hers'), (12, NULL, 'hers')");
+    request("job", "INSERT INTO t_photos VALUES (40, NULL, 'a guest''s')");
+    request("job", "UPDATE t_photos SET owner = 3 WHERE owner IS NULL");
+    assertThat(forAds("SELECT id FROM t_photos WHERE owner = 3")).containsOnly("30", "40");
+  }
+
+  @Test
   void aMarkedRowUnderAnOuterJoinOrANegationTakesOnlyItsMemberOut() throws SQLException {
     request("1", "INSERT INTO t_photos VALUES (21, 2, 'hers')");
     String joined = "SELECT name, body FROM members m LEFT JOIN t_photos p ON p.owner = m.id";

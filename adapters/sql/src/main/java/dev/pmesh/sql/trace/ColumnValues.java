@@ -44,10 +44,10 @@ final class ColumnValues {
     } else if (!(alone && tokens.is(at, "null")) && !proposed) {
       addUnknown(column);
     }
-    if (!(alone && tokens.is(at, "null")) && !proposed) {
-      addConstant(column, expression);
-    } else if (proposed) {
+    if (proposed) {
       asProposed.add(column);
+    } else {
+      addConstant(column, expression);
     }
   }
 

@@ -67,7 +67,7 @@ record Strangers(boolean all, boolean some, long spared) {
           ? NOT_AS_PROPOSED
           : NONE;
     }
-    if (assigns && write.values().containsKey(whose.column())) {
+    if (assigns) {
       held = held.join(Whose.subjects(policy, given, Subjects.MIXED));
     }
     OptionalLong only = held.only();
@@ -208,7 +208,7 @@ record Strangers(boolean all, boolean some, long spared) {
   static Assignment mark(WritePlan plan, Whose whose, Assignment label) {
     String id = plan.write().alias() + "." + Sql.quote(whose.column());
     // A row with no member may be given one.
-    String ownerless = assigns(plan, whose) ? "true" : "false";
+    String ownerless = assigns(plan, whose) ? id + " IS NULL" : "false";
     String marked =
         "CASE WHEN %s THEN '%s' ELSE pmesh.fail('%s') END"
             .formatted(mayHaveAny(plan.table()), StoredLabel.STRANGERS, FIRST_MET);
