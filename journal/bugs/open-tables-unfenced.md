@@ -20,6 +20,6 @@ If one is forbidden, the change is in force and the command fails, naming the ta
 
 **Left.** A table that an earlier release opened, or whose note a restore of the roots has lost, is known only after the next enrolment.
 
-**Cost.** The last step of an adoption exits with 1 until `sql enrol` has run. So does every withdrawal meanwhile, though it is in force. Opening a table takes two writes to the roots. A root judges each version once.
+**Cost.** The last step of an adoption exits with 1 until `sql enrol` has run. So does a withdrawal meanwhile if that sink needs consent, though it is in force. Opening a table takes two writes to the roots.
 
 **Test.** `OwnersCommandsTest`, `AdoptionTest` and `OldClientsTest.aTableOfMembersIsNotOpenToASinkThatNeedsTheirConsent`.

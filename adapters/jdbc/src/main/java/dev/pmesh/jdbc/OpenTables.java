@@ -138,6 +138,7 @@ final class OpenTables {
         schema.database(),
         entry.name,
         HighWater.keyOf(schema.database(), table.key()),
+        sink(entry).purposes(),
         table.qualifiedSourceNames());
   }
 

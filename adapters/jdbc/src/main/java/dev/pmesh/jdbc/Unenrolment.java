@@ -9,10 +9,12 @@ import dev.pmesh.jdbc.internal.store.OwedSearches;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.OpenTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -95,6 +97,33 @@ public final class Unenrolment {
     OpenTables.noteClosed(registry, found.name(), Set.of());
     Locks.briefly(operator, "SET LOCAL pmesh.busy = on; DROP SCHEMA pmesh CASCADE");
     return all.stream().map(OpenTables.Entry::name).toList();
+  }
+
+  /**
+   * States that a database no longer exists, so that no fence waits for its open tables.
+   *
+   * @param audit makes a record durable, or throws
+   */
+  public static void noteGone(
+      String database, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)
+      throws SQLException {
+    Map<String, Label> noted = registry.labels(OpenTable.prefixOf(database));
+    if (noted.isEmpty()) {
+      throw new SQLException("no database named " + database + " has had an open table", "3D000");
+    }
+    audit.accept(
+        new AuditEvent(
+                AuditEvent.Kind.DECISION,
+                Label.joinAll(noted.values()),
+                who,
+                database,
+                "stated that the database is gone, with its open tables",
+                policy.version(),
+                "",
+                List.of(),
+                1)
+            .namedBy(policy));
+    OpenTables.noteClosed(registry, database, Set.of());
   }
 
   private static Label approvedLabel(OpenTables tables) throws SQLException {

@@ -193,7 +193,8 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         showVersions(shown.getAsWardenBuilder(), version);
       }
     }
-    status.setFenced(Math.min(version.applyAsLong(fenced), status.getVersion()));
+    long open = ledger.filter(known -> !OpenTableFence.isOver(known)).isPresent() ? 1 : 0;
+    status.setFenced(Math.min(version.applyAsLong(fenced), status.getVersion() - open));
     boolean behind = status.getFenced() == status.getVersion() && fenced < edition;
     return status.setFencingChoices(behind && !isFencedSoon(edition, ledger.orElseThrow())).build();
   }

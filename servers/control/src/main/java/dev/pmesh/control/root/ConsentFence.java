@@ -47,7 +47,7 @@ final class ConsentFence {
     if (!turns.of(history.getCurrent()).await(edition, oldest -> watch(ledger, oldest))) {
       return latest;
     }
-    openTables.require(ledger);
+    openTables.requireForChoices(ledger);
     return FenceProgress.newBuilder().setFenced(true).build();
   }
 

@@ -13,64 +13,81 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a fence that concerns clients with no guard: see {@link OpenTable}. */
 final class OpenTableFence {
   private final Consensus consensus;
 
-  /** Its tables stay allowed: guards check each write to one, and enrolment each that it opens. */
-  private volatile @Nullable Policy cleared;
+  /** The last that was judged and leaves no table open that members' choices could forbid. */
+  private volatile @Nullable Policy clearOfChoices;
 
   OpenTableFence(Consensus consensus) {
     this.consensus = consensus;
   }
 
-  /** Call once a change is fenced. It throws while the policy forbids a table that is open. */
+  /** Call once a version is fenced. It throws while the policy forbids a table that is open. */
   void require(Ledger ledger) throws IOException {
+    require(ledger, table -> true);
+  }
+
+  /**
+   * The same for members' choices, which concern only clients whose purposes need consent. A policy
+   * that has passed stays clear, as enrolment opens no table to those.
+   */
+  void requireForChoices(Ledger ledger) throws IOException {
     Policy policy = ledger.view().policy();
-    if (policy == cleared) {
-      return;
+    if (!policy.equals(clearOfChoices)) {
+      require(ledger, table -> table.needsConsent(policy, table.purposes()));
+      clearOfChoices = policy;
     }
-    List<String> open = forbidden(ledger, policy);
+  }
+
+  static boolean isOver(Ledger ledger) {
+    return forbidden(ledger, ledger.view().policy(), table -> true).isEmpty();
+  }
+
+  private void require(Ledger ledger, Predicate<OpenTable> concerned) throws IOException {
+    Policy policy = ledger.view().policy();
+    List<String> open = forbidden(ledger, policy, concerned);
     if (!open.isEmpty()) {
       // This root may not have heard yet that they are closed.
-      open = forbidden(consensus.read(), policy);
+      open = forbidden(consensus.read(), policy, concerned);
     }
     if (!open.isEmpty()) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
               "the change is in force, but not fenced: clients with no guard can still read these tables, until 'pmesh sql enrol' closes them: "
-                  + CopyDesk.listed(open))
+                  + CopyDesk.listed(open)
+                  + "\nFor a database that no longer exists, run 'pmesh sql unenrol --gone NAME'.")
           .asRuntimeException();
     }
-    cleared = policy;
   }
 
-  private static List<String> forbidden(Ledger ledger, Policy policy) {
+  private static List<String> forbidden(
+      Ledger ledger, Policy policy, Predicate<OpenTable> concerned) {
     List<String> forbidden = new ArrayList<>();
-    labels(ledger, OpenTable.PREFIX)
-        .forEach(
-            (key, noted) -> {
-              var get = RegistryRequest.newBuilder().setKey(key).setGet(Empty.getDefaultInstance());
-              OpenTable.decode(ledger.read(get.build()).getValue().toByteArray())
-                  .ifPresent(
-                      table -> {
-                        ByteString written =
-                            labels(ledger, table.highWaterKey())
-                                .getOrDefault(table.highWaterKey(), noted);
-                        Label stored =
-                            Label.decode(noted.toByteArray())
-                                .join(Label.decode(written.toByteArray()));
-                        table
-                            .objection(policy, stored)
-                            .ifPresent(
-                                why ->
-                                    forbidden.add(
-                                        "%s in %s (%s)"
-                                            .formatted(table.name(), table.database(), why)));
-                      });
-            });
+    for (Map.Entry<String, ByteString> noted : labels(ledger, OpenTable.PREFIX).entrySet()) {
+      var get =
+          RegistryRequest.newBuilder().setKey(noted.getKey()).setGet(Empty.getDefaultInstance());
+      OpenTable table =
+          OpenTable.decode(ledger.read(get.build()).getValue().toByteArray())
+              .filter(concerned)
+              .orElse(null);
+      if (table != null) {
+        ByteString written =
+            labels(ledger, table.highWaterKey())
+                .getOrDefault(table.highWaterKey(), noted.getValue());
+        Label stored =
+            Label.decode(noted.getValue().toByteArray()).join(Label.decode(written.toByteArray()));
+        table
+            .objection(policy, stored)
+            .ifPresent(
+                why ->
+                    forbidden.add("%s in %s (%s)".formatted(table.name(), table.database(), why)));
+      }
+    }
     return forbidden;
   }
 

@@ -8,8 +8,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code pmesh sql unenrol}. */
 @Command(
@@ -19,12 +21,28 @@ import picocli.CommandLine.Mixin;
       "The policy must let each table's label go to the sink unguarded:DATABASE.TABLE. The audit gets a record first."
     })
 public final class UnenrolCommand implements Subcommand {
+  @Option(
+      names = "--gone",
+      paramLabel = "NAME",
+      description =
+          "Only state that this database no longer exists, so that no fence waits for its open tables.")
+  private @Nullable String gone;
+
   @Mixin private DatabaseOptions database;
   @Mixin private ControlOptions control;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws SQLException {
+    if (gone != null) {
+      try (Decisions admin = new Decisions(control)) {
+        Unenrolment.noteGone(gone, admin.registry(), admin.policy(), admin.who(), admin::record);
+        output.result(
+            Map.of("gone", gone, "auditId", admin.firstId()),
+            gone + " counts as gone (audit id " + admin.firstId() + ")");
+        return OK;
+      }
+    }
     try (Decisions admin = new Decisions(control);
         Connection operator = database.connect(control)) {
       List<String> tables =

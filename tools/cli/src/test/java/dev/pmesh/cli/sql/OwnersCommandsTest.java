@@ -78,6 +78,22 @@ class OwnersCommandsTest {
           .contains("no table nots");
       assertThat(pmesh(0, "sql", "enrol", "shop", url, "--table", "notes")).contains("shop: 1");
     }
+    aDatabaseThatIsGoneHoldsUpNoFence();
+  }
+
+  private void aDatabaseThatIsGoneHoldsUpNoFence() throws IOException {
+    String sinkless =
+        file(
+            "sinkless.yaml",
+            POLICY.replace(", 'unguarded:shop.*': {kind: sink, purposes: [matchmaking]}", "")
+                + "\nconsent: {ads: opt_out}");
+    assertThat(pmesh(1, "policy", "apply", sinkless)).contains("notes in shop", "--gone");
+    assertThat(pmesh(1, "status")).contains("not yet fenced");
+    pmesh(0, "consent", "withdraw", "7", "ads");
+
+    assertThat(pmesh(1, "sql", "unenrol", "--gone", "shops")).contains("no database named shops");
+    assertThat(pmesh(0, "sql", "unenrol", "--gone", "shop")).contains("audit id");
+    pmesh(0, "policy", "apply", sinkless);
   }
 
   private void aChangeIsNotFencedWhileItForbidsAnOpenTable(String url) throws IOException {

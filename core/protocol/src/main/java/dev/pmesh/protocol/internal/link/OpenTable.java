@@ -22,9 +22,15 @@ import java.util.stream.Stream;
  * empty once it is closed.
  *
  * @param highWaterKey where the registry has what guards write there
+ * @param purposes those of its sink, when it was noted
  * @param sources every name under which a source would label it
  */
-public record OpenTable(String database, String name, String highWaterKey, List<String> sources) {
+public record OpenTable(
+    String database,
+    String name,
+    String highWaterKey,
+    List<String> purposes,
+    List<String> sources) {
   public static final String PREFIX = "open/";
 
   private static final String SINKS = "unguarded:";
@@ -50,7 +56,8 @@ public record OpenTable(String database, String name, String highWaterKey, List<
   }
 
   public byte[] encode() {
-    return Stream.concat(Stream.of(database, name, highWaterKey), sources.stream())
+    return Stream.concat(
+            Stream.of(database, name, highWaterKey, String.join(",", purposes)), sources.stream())
         .collect(Collectors.joining(APART))
         .getBytes(UTF_8);
   }
@@ -58,11 +65,15 @@ public record OpenTable(String database, String name, String highWaterKey, List<
   /** Empty for one that is closed. */
   public static Optional<OpenTable> decode(byte[] value) {
     List<String> parts = Splitter.on(APART).splitToList(new String(value, UTF_8));
-    return parts.size() < 3
+    return parts.size() < 4
         ? Optional.empty()
         : Optional.of(
             new OpenTable(
-                parts.get(0), parts.get(1), parts.get(2), parts.subList(3, parts.size())));
+                parts.get(0),
+                parts.get(1),
+                parts.get(2),
+                Splitter.on(',').omitEmptyStrings().splitToList(parts.get(3)),
+                parts.subList(4, parts.size())));
   }
 
   /** All that a read could carry, if the rows have this. */
@@ -79,7 +90,7 @@ public record OpenTable(String database, String name, String highWaterKey, List<
       return Optional.of("the policy has no sink " + sink);
     }
     Destination clients = policy.compiled().destination(sink).asExit();
-    if (!clients.observes() && needsConsent(policy, clients)) {
+    if (!clients.observes() && needsConsent(policy, clients.purposes())) {
       return Optional.of(
           sink + " needs members' consent, and its clients would not leave out one who withdraws");
     }
@@ -87,12 +98,12 @@ public record OpenTable(String database, String name, String highWaterKey, List<
     return clients.letsThrough(label) ? Optional.empty() : Optional.of(clients.why(label).text());
   }
 
-  /** Whatever members have chosen so far. */
-  private boolean needsConsent(Policy policy, Destination clients) {
+  /** Whether members have a say in its use for some purposes, whatever they have chosen so far. */
+  public boolean needsConsent(Policy policy, List<String> served) {
     Consent consent = policy.compiled().inForce(policy.version(), Choices.NONE).consent();
     String by = consent.subject(Qualifier.database(database).name(name)).orElse("");
     return !by.equals(Consent.NONE)
         && !by.equals(Consent.AGGREGATES)
-        && consent.screen(List.of(clients)).isNeeded();
+        && consent.screenFor(served).isNeeded();
   }
 }
