@@ -22,7 +22,8 @@ class LabelsReadApartTest extends OnDatabase {
     String locking =
         "SELECT id FROM t_jobs WHERE EXISTS (SELECT FROM notes WHERE id = 1 AND n = 1) ORDER BY id FOR UPDATE";
     Future<?> holder =
-        site.frozenAt(text -> text.contains("ORDER BY"), thaw, () -> site.write(locking));
+        site.frozenAt(
+            text -> text.matches("(?is).*t_jobs.*for update.*"), thaw, () -> site.write(locking));
     try (Connection second =
         site.lock("SELECT FROM t_jobs WHERE id = 2 FOR UPDATE; SELECT FROM t_other FOR UPDATE")) {
       try (Scope zone = site.enter("matcher", "religion")) {
