@@ -6,6 +6,8 @@
 
 **Fix.** Owners' calls share the previews' room. Admins' have one of their own, so that nobody else can hold up a tightening. A text that outgrows its room runs alone, and one that could outgrow the heap is refused.
 
+**A slip.** The first version failed a repeated rollback whose target's text was gone, since it measured that text first. `AdminApiTest` showed it.
+
 **Left.** An admin's and an owner's text that each outgrow their room can still meet.
 
 **Cost.** A root with 384 MB takes 8M characters, where comments alone could have made it 16M.

@@ -87,9 +87,17 @@ final class PolicyDesk {
   }
 
   private long lengthOf(Change change) throws IOException {
-    return change.hasRollbackTo()
-        ? Proposal.textOf(change, consensus.read().history()).length()
-        : change.getYaml().length();
+    if (!change.hasRollbackTo()) {
+      return change.getYaml().length();
+    }
+    // A text that is gone is no error here, as a repeated request may not need it.
+    return consensus
+        .read()
+        .history()
+        .last(version -> version.getInfo().getVersion() == change.getRollbackTo())
+        .flatMap(History::yaml)
+        .map(String::length)
+        .orElse(0);
   }
 
   private CommitReply commitNow(CommitRequest request, String admin) throws IOException {
