@@ -10,13 +10,8 @@ It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("r
 | The promise check's `Machine` and `Victim` spoil no root's disk while another root is not yet a member again | 0ec81624 | **Weaker** | Two bad disks of three are outside the promises, but the rule also stops two of five, as in `ShortRunTest`, and a root that never rejoins only ends a background thread, after which other roots' disk faults become plain kills. | Allow a minority of bad disks, counting the victim's. Fail the run if a root has not rejoined by its end. |
 | The stall rule excuses `TOPIC ads` while two control nodes are down in a blackout | 4f5fbd3f | **Weaker** | The rule and the manual were changed to fit a failure: that consumer's allowed records may wait out the blackout, as may those of `TOPIC trainer` by now. The README states the exception, and the changelog's promise of "over a minute" does not. | Judge both flows by the old rule too, and report that as an expected failure. |
 | `Clients.piped` tries again if statements want the pool | 2e27e3e8, ed792a9b | **Weaker** | Values are checked in every try, but any use of the pool is forgiven, and only the test's timeout now limits the tries. So a fallback that happens once, as after a failover or a change of type, passes. | Try again only if a statement passed its time limit, and only once. |
-| `SqlClientTest`'s insert of all types becomes an upsert | 2e27e3e8 | **Weaker** | A second try changes only column `a`, so it may read back values that the pool wrote. | Restore the insert, with a new id for each try. |
 | The stand-in's `ShardLoader` waits 60 s for the roots, from 6 s | 0ec81624 | **Weaker**, in set-up | The limit was raised after failures that were not traced, so roots with no fault may be silent for a minute unnoticed. | Keep the patience, but time `raise`, and count over 6 s as a failure in the verdict. |
-| `WitnessedRootsTest` commits its resume without the command or the fence | 6093e788 | **Weaker** | Other tests wait for a resume's fence, but none was found that runs `policy apply --resume`. | Restore the one line. It costs about a minute. |
 | `TrueAnswersInFaultsTest` waits for all roots, and for its first answer | 5e091c60 | **Weaker**, slightly | The wait for all roots is sound, but healthy roots may now also fail the first requests. | Drop `eventually` around the first 200. |
-| `OldVoterTest` and `TwoDisksTest` choose brokers by role | a785d297, 3b207278 | **Weaker**, slightly | The assertions stand, but the old or found disk is now always the leader's, where an election could have made it a follower's. | Run those two cases for both roles. |
-| `WithdrawnMembersTest` compares Java's keys with `pmesh.exact_member` in place of `pmesh.member` | 0ec81624 | **Weaker**, slightly | Erasure and the guard still use `pmesh.member`, whose keys for padded ids that list no longer checks. | Also compare `pmesh.member` with the plain id's key. |
-| `WeakTableTest` loses three tests with the tuning that they came with | Recent | **Weaker**, slightly | Two also check what must hold without the tuning: that threads agree on a cell, and that an array is labelled if its maker leaves the zone. | Restore `threadsAgreeOnEachCellWhileTheTableIsRebuilt`, and the check of the label in `alsoIfItsMakerLeavesTheZoneBeforeItReturns`. |
 | The promise check's `Judge` demands only the half of a forbidden pair that the trainer holds; `StockKafkaClientsTest` expects an age after a city to be skipped | Recent | Intended; not in the changelog | Both had demanded [a forbidden combination](bugs/combination-passes-in-parts.md). The judge still passes a trainer that gets both halves, which it should now fail. | |
 | `ConsentPageTest` applies its policy again when the roots ask for that | Recent | Intended; not in the changelog | Only that one message is retried, in set-up, since naming a table's members now makes earlier copies. | |
 | `ConsentPageTest`'s member has no markup in her id; `WithdrawnMembersTest` uses `Ids.AS_WRITTEN` | Recent | Intended; in the changelog | Such ids are now refused as mangled, and the page's escaping is still checked by a look-up. | |
@@ -39,3 +34,32 @@ It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("r
 | `FrozenExitTest` and the exits' fixtures wait for a full pipe and for the watchdog | facbf276, 6df64aaa | As strict | The waits make sure that the freeze falls where it was meant to, and no assertion is looser. | |
 | The promise check, `FrozenExitTest` and `FrozenEngineTest` keep a term of 5 s and no reserves | 64be5a2b | As strict | These are their former settings, under which a freeze outlasts a lease. They do not test the shipped defaults. | |
 | All other changed tests and checkers | Recent, 0ec81624, 2e27e3e8 | As strict | They add tests or assertions, move code, follow a signature, or change only how jobs and services are placed. | |
+
+## From 1abab655 on
+
+An independent tester (a model) **read these changes and did not run them**, up to 9eee8b5f. The remedies are untried. The verdicts on ad5c5fe9, 3aa29cc8, dcf42ad6 and 9e84f3cb are another such tester's.
+
+| Change | Commit | Verdict | Why | To give the strictness back |
+| --- | --- | --- | --- | --- |
+| Under consent, the stand-in's consumers that write each member's row take batches of one | fd0088d3 | **Weaker** | The workload still says 64 and 100. The product now blocks such a batch once and takes it apart, and no run under load meets that. The old sizes were not tried. | Keep the sizes, let `BlockedException` leave the handler, and excuse only a block whose records come again. |
+| The stand-in's checker lets a record's target explain its skip | fd0088d3 | **Weaker** | Only `browse` and `view_profile` read their target. A needless skip of a swipe's record now passes if that unrelated member has withdrawn. | Count the target only if the record's flow has a step with that key. |
+| `UnapprovedChainsTest` ends a chain if a declassifier removes all categories, also under consent | 72e77407 | **Weaker** | That data keeps its members, so it is not public. In such a policy no edit is judged now, not even one that drops a purpose's consent. | Go on with the chain, and excuse only the new flows that an edit of `destinations` brings. |
+| `UnapprovedChainsTest` lets a copy go where three members' data may | 72e77407 | **Weaker**, slightly | None of the three has withdrawn from `product`, and their data counts even if only a declassified form may go there. | Add a member who has withdrawn from all purposes, and count only the data as it is. |
+| `IntermediatesTest` asks `mayLockOutIntermediates` in place of a database | 954994b0 | **Weaker** | The rule moved to `control revoke`, and no test runs that with such a root. All tests pass if the command drops its check. | Run the command: exit 3 and no list in force, and then a list with `--intermediates-listed`. |
+| `DumpedMigrationsTest`'s seven migrations are dumped without `before_dump` | c42f8181 | **Weaker** | The manual's command now follows migrations, but is tried with only one of them, on one table. It could hide any other. | Run the seven both ways. |
+| `GradualEnrolmentTest` has `matcher` read an old client's row, in place of `ads` | c42f8181 | **Weaker**, slightly | The row is meant to gain religion now, but `matcher` reads it with or without. | Assert its label. |
+| `IndirectLabelsTest` asks that a commit fail behind a lock, in place of a rollback's label | 8b2f5178 | **Weaker**, slightly | The new aim is sound, but any error passes, and no rollback is compared with the commit. | Expect 55P03, and compare rows and labels after both ends, with the guard closed. |
+| `RevokedNodeTest`'s thief waits 5 s, from 90 s | 2c0cf5a2, 89bcf3d1 | **Weaker**, slightly | The command's wait is intended. But a timeout counts as a refusal, so a slow node that accepts the key passes. | Restore the patience, or assert that the handshake failed. |
+| `UnseenLossesTest` reads the roots' status in place of an enforcer's verdict | 2c0cf5a2, f4730335 | **Weaker**, slightly | It looks once, just after the start, so roots that grant a moment later pass. | Assert that it stays so for two terms, or that an enforcer is refused. |
+| `ThreadLocalsTest` expects a label after a reset to a computed value | 7e91f411, 92ea84c3 | Intended | That reset was the bug, and a constant's is still checked. A new case expects no label if a secret sets a flag to the value that it has. | |
+| `DepartingRowsTest` compares each moved row's first label; `GradualEnrolmentTest` tries to lower one row's label; `RestoredTablesTest` drops one trigger | c42f8181 | Intended | Old clients' writes now gain what they can read, and losing the other trigger counts as a restore. The labels are asserted as exactly. | |
+| `ColdStartTest`'s restored logs keep their lineage | 2c0cf5a2, f4730335 | Intended | So does a real restore. The assertions stand, and a new case has logs of two lineages. | |
+| `ConsentTest`'s lattice, and `ManyMembersTest` | fd0088d3 | Intended | Unknown members no longer cover named ones. The other laws stand, over more kinds of label. | |
+| `AdoptionTest`'s enforcing `apply` exits 1 | 8300bc61 | Intended | It must name the open table, and the later checks stand. | |
+| `LastingLabelsTest` keeps a user's label; `PeerLabelsTest` gives its entries addresses; `AccessTest` syncs its topic; `AdminApiTest` allows `Consents/Complete`; six tests of commands name their sources' kinds | Several | Intended | Each follows a new rule, and asserts as exactly. | |
+| `StrangeCopiesTest`'s two cases | ad5c5fe9 | Intended | They are as strict on rows, and now need an operator's choice. | |
+| The other changes in these four commits | ad5c5fe9, 3aa29cc8, dcf42ad6, 9e84f3cb | As strict | Some are stricter. | |
+| `OrderlyStopsTest` asserts that the heir is the primary | 22ddce09 | As strict | It is stricter. It needs the primary to answer within 2 s, and still passes without the fix if the primary answers first. | |
+| `RejoiningTest`'s stop during a start, `StockKafkaClientsTest`'s outgrown commit, and Kafka's `StockBrokersTest`'s look that cannot begin | Several | As strict | They are additions, but meet their cases only by timing: a stop within one step, a record within 5 s, and a thread that starts before a file appears. Otherwise they pass unexercised. | |
+| `SqlClientTest`, `WitnessedRootsTest`, `OldVoterTest`, `TwoDisksTest`, `WithdrawnMembersTest`, `WeakTableTest` | da79fcbf, dcf42ad6, 8d37930a | As strict | They have back the strictness that they had lost. | |
+| All other changed tests and checkers | Several | As strict | Expected failures become assertions, move, or show what is left of their bugs. The rest add cases or follow a signature. | |
