@@ -18,3 +18,6 @@ A profile at a load of 50 has the server launched after 1.44 s. Opening the clas
 
 In the same run `ShortRunTest` stalled for up to 32 s. `faults.json` ended with suspended roots. In its rerun at a load of 145, a wiped root had not rejoined when the next got an old disk.
 `FrozenStandbysTest`, which had also failed once, passed seven runs at loads of 48 to 207, three of them on one shared core. Its cause is not known.
+
+It failed in the same way at a load of about 200, where the restored shard had its primary some 24 s after the fault.
+At that load the engine's `HazardsTest.aClientThatStopsReadingHoldsUpNeitherMemoryNorATightening` once timed out. It takes a second of idleness for full buffers, which a starved engine may show too. That cause is read, and not shown.

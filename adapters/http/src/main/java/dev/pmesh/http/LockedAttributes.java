@@ -2,6 +2,7 @@ package dev.pmesh.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
@@ -15,9 +16,9 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -88,8 +89,10 @@ final class LockedAttributes {
     if (locked.length < HEAD_BYTES || locked[0] < 1 || locked[0] > FORMAT) {
       throw new IOException("they are damaged, or a later release saved them");
     }
-    for (byte[] key :
-        Stream.concat(Stream.of(others), OWNERS.stream().map(LockedAttributes::keyOf)).toList()) {
+    List<byte[]> keys = Lists.newArrayList(others);
+    // No stream: the set's size counts owners that have been collected.
+    OWNERS.forEach(owner -> keys.add(keyOf(owner)));
+    for (byte[] key : keys) {
       try {
         return decryptWith(key, locked);
       } catch (GeneralSecurityException notThisKey) {

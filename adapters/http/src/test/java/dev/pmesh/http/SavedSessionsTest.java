@@ -19,6 +19,7 @@ import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.http.HttpSession;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectOutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -221,6 +222,35 @@ class SavedSessionsTest {
   private PrivateKey privateKey() {
     var keys = web.credentials().keyManager();
     return keys.getPrivateKey(keys.chooseServerAlias("", null, null));
+  }
+
+  @Test
+  void credentialsThatHaveBeenCollectedDoNotKeepSessionsFromLoading() throws Exception {
+    String id = session.getId();
+    manager.setPathname(dir.resolve("matchmaking").toString());
+    loseTheLease();
+    context.stop();
+    WeakReference<Credentials> former = formerOwner();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              System.gc();
+              return former.refersTo(null);
+            });
+    startWithALease();
+
+    try (Scope task = task();
+        Scope scope = web.enter("entry")) {
+      assertThat(manager.findSession(id)).isNotNull();
+      assertThat(manager.findSession(id).getSession().getAttribute("faith")).isEqualTo("quaker");
+    }
+  }
+
+  private WeakReference<Credentials> formerOwner() throws Exception {
+    Credentials credentials = Credentials.load(web.credentials().dir());
+    LockedAttributes.mayBeFor(credentials);
+    return new WeakReference<>(credentials);
   }
 
   @Test
