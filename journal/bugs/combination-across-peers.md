@@ -13,3 +13,5 @@ To raise the peer's mark and judge the result would be one step too, but it woul
 The block's record names no request. A `stateless` peer, the edge, logs and files keep no such label, and are still checked a send at a time. After a restore of the roots a peer counts as holding both parts, and so is sent both.
 
 **Test.** `PeerCombinationsTest`.
+
+The promise check's judge had demanded both parts for its analyst, a plain client, and so `ShortRunTest` failed on this fix. It now excuses the one part that the analyst never gets in a run, and nothing if it gets both.

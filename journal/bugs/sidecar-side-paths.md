@@ -53,3 +53,6 @@ Neither was built. Landlock's rules for TCP know ports and no addresses, so it l
 Landlock could also forbid files, but standard output is open before the program starts, and programs that follow the manual write models and scratch files. Nothing outside the process can tell which label such a write has.
 
 **Test.** `LastingLabelsTest.aProgramSendsAFaithThroughASocketOfItsOwn` is expected to fail.
+
+The refusal of a program that `pmesh run --sidecar` had started first broke `examples/sidecar/check`. Its `--pid` is a script that also runs other programs, each under its own sidecar.
+A process is now passed over while the sidecar that started it runs among the same processes. It can then reach both sidecars, which is one more side path.

@@ -26,8 +26,8 @@ final class Evidence {
   final Set<Long> sums = new HashSet<>();
   @Nullable Event finished;
 
-  /** The categories of all that the trainer has got. */
-  private int trained;
+  /** The categories of all that each destination has got. */
+  private final Map<String, Integer> received = new HashMap<>();
 
   // Each inner map has the first time of something: a key's label, a payload, a record's place.
   private final Map<Long, Map<Integer, Long>> rows = new HashMap<>();
@@ -56,7 +56,7 @@ final class Evidence {
       case AUDITED -> auditedLabels.put(event.note(), event.seen());
       case DELIVERED -> {
         first(arrived, event.subject(), event.id(), event.to());
-        trained |= event.subject().equals(Rules.TRAINER) ? event.truth() : 0;
+        received.merge(event.subject(), event.truth(), (some, more) -> some | more);
       }
       case BLOCKED -> {
         if (event.hop() == Hop.TOPIC) {
@@ -83,9 +83,9 @@ final class Evidence {
     return faults.stream().filter(fault -> fault.note().equals(action)).toList();
   }
 
-  /** None if it has both, since nothing then excuses a missing record. */
-  int halfHeldByTheTrainer() {
-    int halves = trained & (Rules.LEFT | Rules.RIGHT);
+  /** For a peer with no enforcer. None if it has both, since nothing then excuses a block. */
+  int halfHeldBy(String peer) {
+    int halves = received.getOrDefault(peer, 0) & (Rules.LEFT | Rules.RIGHT);
     return Integer.bitCount(halves) == 1 ? halves : 0;
   }
 

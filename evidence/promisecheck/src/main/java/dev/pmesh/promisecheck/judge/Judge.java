@@ -182,7 +182,7 @@ public final class Judge {
       // pair.
       if (run.hop() == Hop.SIDECAR
           && new Rules(Rules.ALL_BANS)
-              .allows(event.truth() | evidence.halfHeldByTheTrainer(), Rules.TRAINER)) {
+              .allows(event.truth() | evidence.halfHeldBy(Rules.TRAINER), Rules.TRAINER)) {
         verdict.require(
             evidence.arrived(Rules.TRAINER, event.id(), settled),
             Promise.ALLOWED_FLOWS_ARRIVE,
@@ -214,7 +214,8 @@ public final class Judge {
           case TOPIC -> record == null;
           default -> false;
         };
-    int worst = unknown ? -1 : truth;
+    int held = event.subject().equals(Rules.ANALYST) ? evidence.halfHeldBy(Rules.ANALYST) : 0;
+    int worst = unknown ? -1 : truth | held;
     verdict.require(
         versions.may(
             false,

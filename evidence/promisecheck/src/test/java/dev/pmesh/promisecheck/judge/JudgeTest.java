@@ -126,6 +126,25 @@ class JudgeTest {
         .containsExactly(Promise.ALLOWED_FLOWS_ARRIVE);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "64, 16, 128, true",
+    "64, 16, 64, false",
+    "16, 16, 128, false",
+    "64, 128, 128, false"
+  })
+  void theAnalystMayBeDeniedOnlyTheHalfOfAPairThatItNeverGets(
+      int first, int second, int denied, boolean excused) throws IOException {
+    assertThat(
+            broken(
+                new Event(Kind.DELIVERED, Hop.QUERY, Rules.ANALYST, 7, first, -1, 10, 11, "10 7 7"),
+                new Event(
+                    Kind.DELIVERED, Hop.QUERY, Rules.ANALYST, 8, second, -1, 12, 13, "12 8 8"),
+                new Event(Kind.BLOCKED, Hop.QUERY, Rules.ANALYST, 0, denied, -1, 20, 30, "a"),
+                new Event(Kind.AUDITED, Hop.NONE, Rules.ANALYST, 1, 0, denied, 0, 0, "BLOCK a")))
+        .isEqualTo(excused ? Set.of() : Set.of(Promise.ALLOWED_FLOWS_ARRIVE));
+  }
+
   @Test
   void anAcknowledgedRecordMustReachItsConsumers() throws IOException {
     assertThat(broken(new Event(Kind.ACKED, Hop.TOPIC, Rules.TOPIC, 7, BASIC, 0, 20, 30, "100")))

@@ -1,5 +1,7 @@
 package dev.pmesh.sidecar.program;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Preconditions;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -7,7 +9,10 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.policy.Destination;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A sidecar that starts its program keeps that run's label to itself, and so needs no roots. It
@@ -15,6 +20,7 @@ import java.util.Map;
  */
 public final class Birthmark {
   private static final String VARIABLE = "PMESH_RUN";
+  private static final String STARTER = "PMESH_RUN_BY";
 
   private Birthmark() {}
 
@@ -27,10 +33,20 @@ public final class Birthmark {
     String mesh = meshOf(enforcer);
     String own = mesh + enforcer.service();
     if (owner.run() == null) {
-      return Map.of(VARIABLE, own);
+      return Map.of(VARIABLE, own, STARTER, Proc.nameOf(ProcessHandle.current()));
     }
     Destination service = enforcer.gate().self().under(enforcer.gate().policy());
-    for (ProcessHandle process : owner.processes()) {
+    List<ProcessHandle> processes = owner.processes();
+    Set<String> neighbours =
+        processes.stream()
+            .filter(process -> !process.equals(ProcessHandle.current()))
+            .flatMap(process -> Stream.ofNullable(Proc.nameIfAlive(process)))
+            .collect(toSet());
+    for (ProcessHandle process : processes) {
+      // Such as another program of the same script, whose own sidecar is still there.
+      if (Proc.variable(process, STARTER).filter(neighbours::contains).isPresent()) {
+        continue;
+      }
       String mark = Proc.variable(process, VARIABLE).orElse("");
       Preconditions.checkArgument(
           !mark.startsWith(mesh) || (mark.equals(own) && !service.stateless()),
