@@ -12,4 +12,4 @@
 
 **Cost.** One more option, once, for a company's own root. The authority that `pmesh` makes allows no intermediates.
 
-**Test.** `IntermediatesTest.theFirstListOfARootThatMayHaveIntermediatesNeedsAnAdminsWord` has the rule. Only the tester's script ran the command.
+**Test.** `AdminCommandsTest.theFirstListOfARootThatMayHaveIntermediatesNeedsAnAdminsWord` runs the command. Only the tester's script did so with a database.

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,7 +10,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Migrations with no event triggers, and what comes between them and the first guard. */
@@ -17,6 +19,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DumpedMigrationsTest extends OnOwnDatabase {
   private static final String LATER_COLUMNS_SHIFT =
       "DROP town; RENAME creed TO town; ADD creed text";
+
+  /** Whether the whole database is dumped, the column that gains a religion, and how. */
+  static final List<Arguments> MIGRATIONS =
+      List.of(
+          arguments(false, "motto", "ALTER motto DROP EXPRESSION"),
+          arguments(false, "city", "DROP city; RENAME faith TO city; ADD faith text"),
+          arguments(true, "city", "DROP city; RENAME faith TO city"),
+          arguments(true, "city", "DROP city; ADD city text; ALTER city TYPE text USING faith"),
+          arguments(false, "more", "ADD more text; ALTER more TYPE text USING faith"),
+          arguments(true, "more", "ADD more text; ALTER more TYPE text USING faith"),
+          arguments(true, "town", LATER_COLUMNS_SHIFT));
 
   @BeforeEach
   void fill() throws SQLException {
@@ -39,19 +52,27 @@ class DumpedMigrationsTest extends OnOwnDatabase {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "false, motto, ALTER motto DROP EXPRESSION",
-    "false, city, DROP city; RENAME faith TO city; ADD faith text",
-    "true, city, DROP city; RENAME faith TO city",
-    "true, city, DROP city; ADD city text; ALTER city TYPE text USING faith",
-    "false, more, ADD more text; ALTER more TYPE text USING faith",
-    "true, more, ADD more text; ALTER more TYPE text USING faith",
-    "true, town, " + LATER_COLUMNS_SHIFT
-  })
+  @FieldSource("MIGRATIONS")
   void aDumpDoesNotHideOne(boolean whole, String column, String migration) throws Exception {
     migrateAndRestore(whole, migration);
 
     assertFails("55000", () -> read(column));
+  }
+
+  @ParameterizedTest
+  @FieldSource("MIGRATIONS")
+  void norDoesTheManualsDump(boolean whole, String column, String migration) throws Exception {
+    migrate(migration);
+    succeed(manual(whole ? "Dump the database" : "Dump one table").replace("notes", "t_cards"));
+    succeed(manual(whole ? "Restore it" : "Restore that").replace("notes", "t_cards"));
+    site.create("SELECT");
+
+    // A renamed column keeps its sources. Nothing traces what fills another.
+    if (migration.contains("RENAME")) {
+      assertBlocked(() -> read(column));
+    } else {
+      assertFails("55000", () -> read(column));
+    }
   }
 
   @Test

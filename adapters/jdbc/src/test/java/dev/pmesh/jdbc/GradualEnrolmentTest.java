@@ -220,7 +220,8 @@ class GradualEnrolmentTest extends OnDatabase {
 
     assertThat(site.ask("matcher", "SELECT count(*) FROM t_later").rows()).containsExactly("2");
     assertBlocked(() -> site.ask("ads", "SELECT id FROM t_likes WHERE id = 1"));
-    assertThat(site.ask("matcher", "SELECT id FROM t_likes WHERE id = 2").rows()).hasSize(1);
+    assertThat(site.ask("matcher", "SELECT id FROM t_likes WHERE id = 2"))
+        .isEqualTo(new Site.Answer(List.of("2"), List.of("clicks", "religion")));
   }
 
   @Test

@@ -204,7 +204,14 @@ class IndirectLabelsTest extends OnDatabase {
               "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'pmesh.bury'";
           Site.patiently().until(() -> commit.isDone() || !site.admin(waits).isEmpty());
           holder.rollback();
-          assertThat(outcome(commit) != null).isEqualTo(locked);
+          Throwable failure = outcome(commit);
+          if (locked) {
+            assertThat(failure)
+                .isInstanceOfSatisfying(
+                    SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("55P03"));
+          } else {
+            assertThat(failure).isNull();
+          }
         }
       }
       assertThat(site.admin("SELECT body FROM ads_picks")).containsExactly(locked ? "" : "a");

@@ -1,9 +1,10 @@
 package dev.pmesh.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Throwables;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.admin.AdminClient;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 
 class RevokedNodeTest extends Restores {
@@ -39,7 +41,17 @@ class RevokedNodeTest extends Restores {
       assertThat(plane.status("c2").getReachable()).isTrue();
       AdminClient thief =
           plane.own(new AdminClient(stolen, List.of(plane.address("c2")), Duration.ofSeconds(5)));
-      assertThatThrownBy(thief::describe).isInstanceOf(StatusRuntimeException.class);
+      // A timeout is no refusal, so the thief asks again after one.
+      await()
+          .atMost(Plane.LONG)
+          .pollDelay(Duration.ZERO)
+          .until(
+              () -> {
+                Throwable failure = catchThrowable(thief::describe);
+                assertThat(failure).isInstanceOf(StatusRuntimeException.class);
+                return Throwables.getCausalChain(failure).stream()
+                    .anyMatch(SSLException.class::isInstance);
+              });
     }
   }
 

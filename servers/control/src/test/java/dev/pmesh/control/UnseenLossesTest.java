@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.Enforcer;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +66,18 @@ class UnseenLossesTest extends Restores {
   }
 
   private static void assertGrantsNothing(Plane plane, List<String> awaited) {
-    assertThat(plane.roots).allMatch(root -> plane.status(root).getAsRoot().getGrantMillis() == 0);
+    // A slow look only lengthens the watch: the last one begins after two terms.
+    long end = System.nanoTime() + TERM.multipliedBy(2).toNanos();
+    await()
+        .atMost(Plane.LONG)
+        .pollDelay(Duration.ZERO)
+        .until(
+            () -> {
+              boolean last = System.nanoTime() - end >= 0;
+              assertThat(plane.roots)
+                  .allMatch(root -> plane.status(root).getAsRoot().getGrantMillis() == 0);
+              return last;
+            });
     assertThat(plane.admin.directory().getAwaitedWardensList()).isEqualTo(awaited);
   }
 

@@ -15,13 +15,28 @@ import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Revocations;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -112,6 +127,63 @@ class AdminCommandsTest {
       assertThat(pmesh(1, "doctor", "--database=127.0.0.1:" + Ports.free()).err())
           .contains("certificate of service ads");
     }
+  }
+
+  /** With a list in force, PostgreSQL refuses every client of an intermediate that has none. */
+  @Test
+  void theFirstListOfARootThatMayHaveIntermediatesNeedsAnAdminsWord() throws Exception {
+    Path company = new ClusterFolder(dir).authorityDir();
+    writeUnconstrainedRoot(company);
+    Authority root = Authority.open(company);
+    var own = root.issue(new Identity(Role.CONTROL, "root"), dir.resolve("tls"));
+    var admin = root.issue(new Identity(Role.ADMIN, "reader"), dir.resolve("reader"));
+    String signer = "--authority=" + company;
+
+    try (ControlNode node = ControlNode.start(loneRoot(), own);
+        var client = new AdminClient(admin, List.of(address))) {
+      assertThat(pmesh(0, "control", "revoke", "--serial=1", signer).err())
+          .contains("--intermediates-listed");
+      Revocations unsigned = client.directory().getRevoked();
+      assertThat(unsigned.getCertificatesList()).hasSize(1);
+      assertThat(unsigned.getListsList()).isEmpty();
+
+      assertThat(pmesh(0, "control", "revoke", signer, "--intermediates-listed").err())
+          .doesNotContain("no database can confirm");
+      assertThat(client.directory().getRevoked().getListsList()).hasSize(1);
+
+      assertThat(pmesh(0, "control", "revoke", "--serial=2", signer).err())
+          .doesNotContain("no database can confirm");
+      Revocations signed = client.directory().getRevoked();
+      assertThat(signed.getCertificatesList()).hasSize(2);
+      assertThat(RevocationLists.outdated(signed)).isEmpty();
+      assertThat(Authority.open(dir.resolve("own")).mayLockOutIntermediates(unsigned)).isFalse();
+    }
+  }
+
+  private static void writeUnconstrainedRoot(Path folder) throws Exception {
+    KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    X500Principal name = new X500Principal("CN=company");
+    Instant now = Instant.now();
+    var draft =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                Date.from(now.minus(Duration.ofDays(1))),
+                Date.from(now.plus(Duration.ofDays(900))),
+                name,
+                pair.getPublic())
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(true));
+    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate());
+    Files.createDirectories(folder);
+    writePem(folder.resolve("ca.pem"), "CERTIFICATE", draft.build(signer).getEncoded());
+    writePem(folder.resolve("ca-key.pem"), "PRIVATE KEY", pair.getPrivate().getEncoded());
+  }
+
+  private static void writePem(Path file, String kind, byte[] der) throws IOException {
+    try (var out = new PemWriter(Files.newBufferedWriter(file))) {
+      out.writeObject(new PemObject(kind, der));
+    }
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
   }
 
   private NodeConfig loneRoot() {

@@ -11,19 +11,8 @@ import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Revocations;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Date;
 import java.util.List;
-import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,35 +45,6 @@ class IntermediatesTest {
             stranger.endorse(revoking(stranger, 3)));
     var trusted = List.of(database(root).node().credentials().trustManager().getAcceptedIssuers());
     assertThat(RevocationLists.proved(claimed, trusted)).isEqualTo(signed);
-  }
-
-  /** With a list in force, PostgreSQL refuses every client of an intermediate that has none. */
-  @Test
-  void theFirstListOfARootThatMayHaveIntermediatesNeedsAnAdminsWord() throws Exception {
-    Path folder = Files.createDirectory(dir.resolve("company"));
-    KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
-    X500Principal name = new X500Principal("CN=company");
-    Instant now = Instant.now();
-    var draft =
-        new JcaX509v3CertificateBuilder(
-                name,
-                BigInteger.ONE,
-                Date.from(now.minus(Duration.ofDays(1))),
-                Date.from(now.plus(Duration.ofDays(900))),
-                name,
-                pair.getPublic())
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(true));
-    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate());
-    OwnAuthorityTest.write(
-        folder.resolve("ca.pem"), "CERTIFICATE", draft.build(signer).getEncoded());
-    OwnAuthorityTest.write(
-        folder.resolve("ca-key.pem"), "PRIVATE KEY", pair.getPrivate().getEncoded());
-    Authority root = Authority.open(folder);
-
-    assertThat(root.mayLockOutIntermediates(revoking(root, 1))).isTrue();
-    assertThat(root.mayLockOutIntermediates(root.endorse(revoking(root, 1)))).isFalse();
-    assertThat(Authority.open(dir.resolve("own")).mayLockOutIntermediates(revoking(root, 1)))
-        .isFalse();
   }
 
   private RevokedClients database(Authority root) {

@@ -35,7 +35,11 @@ class UnapprovedChainsTest {
   private static final String FILE = "file:/out/a/copy";
   private static final Choices WITHDRAWN =
       Choices.NONE.with(
-          List.of(Choice.withdraw("1", "ads.targeting"), Choice.withdraw("2", "ads")));
+          List.of(
+              Choice.withdraw("1", "ads.targeting"),
+              Choice.withdraw("2", "ads"),
+              Choice.withdraw("4", "ads"),
+              Choice.withdraw("4", "product")));
 
   private final Random random = new Random(6);
 
@@ -130,7 +134,7 @@ class UnapprovedChainsTest {
             .portable();
     Policy policy = version.inForce(version.version(), WITHDRAWN);
     Map<String, Label> data = new HashMap<>();
-    for (int member = 1; member <= 3; member++) {
+    for (int member = 1; member <= 4; member++) {
       data.put(
           "member " + member, policy.label(List.of("hers")).about(policy.consent().of(member)));
     }
@@ -146,29 +150,35 @@ class UnapprovedChainsTest {
               : policy.consent().ofUnknownMembers(FILE, policy.label(List.of(), place.purposes())));
     }
     Set<String> flows = new HashSet<>();
+    Set<String> asItIs = new HashSet<>();
     data.forEach(
         (what, label) -> {
           for (Label form : forms(policy, label)) {
             Label beside = form.join(policy.label(List.of("city")).about(form.subjects()));
             for (String name : List.of("vendor", "file:/out/b", FILE)) {
               Destination to = policy.destination(name).asExitOf(policy.destination("app"));
+              Set<String> ways = new HashSet<>();
               if (to.letsThrough(form)) {
-                flows.add(what + " to " + name);
+                ways.add(what + " to " + name);
               }
               if (to.letsThrough(beside)) {
-                flows.add(what + " to " + name + " beside a city");
+                ways.add(what + " to " + name + " beside a city");
               }
               if (!to.letsThrough(policy.label(List.of("city")).about(form.subjects()))
                   && to.letsThrough(form)) {
-                flows.add(what + " to " + name + " beside a city, but for the city's own rule");
+                ways.add(what + " to " + name + " beside a city, but for the city's own rule");
+              }
+              flows.addAll(ways);
+              if (form.equals(label)) {
+                asItIs.addAll(ways);
               }
             }
           }
         });
     // A copy is no more than her data, wherever all of that may go already.
-    for (String flow : List.copyOf(flows)) {
+    for (String flow : asItIs) {
       String way = flow.substring(flow.indexOf(" to "));
-      if (IntStream.rangeClosed(1, 3).allMatch(n -> flows.contains("member " + n + way))) {
+      if (IntStream.rangeClosed(1, 4).allMatch(n -> asItIs.contains("member " + n + way))) {
         flows.add("the copy" + way);
       }
     }
@@ -198,10 +208,15 @@ class UnapprovedChainsTest {
             rules.permits(name, "*")
                 && rules.combinations().rules().stream()
                     .noneMatch(rule -> rule.allOf().contains(name));
-    // Under consent, only public data is free.
-    boolean asks = !rules.consent().names().isEmpty();
+    // Under consent, only a form with no category is free of places.
     return forms(policy, policy.label(List.of("hers"))).stream()
-        .noneMatch(form -> policy.categories(form).stream().allMatch(free.and(any -> !asks)));
+        .noneMatch(
+            form -> policy.categories(form).stream().allMatch(free.and(any -> !asks(policy))));
+  }
+
+  /** Under consent, even a form with no category keeps its members. */
+  private static boolean asks(Policy policy) {
+    return !policy.rules().consent().names().isEmpty();
   }
 
   @Test
@@ -238,18 +253,20 @@ class UnapprovedChainsTest {
           folder.kind() == Kind.SINK
               && !folder.observes()
               && folder.letsThrough(policy.label(List.of("hers")));
-      for (int step = 0; step < 15 && restricts(policy); step++) {
+      for (int step = 0; step < 15 && (restricts(policy) || asks(policy)); step++) {
         Map<String, String> edited = new HashMap<>(entries);
         String key = keys.get(random.nextInt(keys.size()));
         edited.put(key, draws.get(key).get());
         Policy next = policy.next(text(edited));
         if (!edited.equals(entries) && !Approvals.required(policy, next).containsKey("hers")) {
           Set<String> before = flows(policy, copied);
+          boolean anyPlace = key.startsWith("destinations ") && !restricts(policy);
           assertThat(flows(next, copied))
               .as("%s becomes '%s' in\n%s", key, edited.get(key), text(entries))
               .allMatch(
                   flow ->
-                      before.contains(flow)
+                      anyPlace
+                          || before.contains(flow)
                           || flow.endsWith("own rule")
                           || before.contains(flow + ", but for the city's own rule"));
           entries.putAll(edited);
