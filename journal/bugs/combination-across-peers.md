@@ -15,3 +15,4 @@ The block's record names no request. A `stateless` peer, the edge, logs and file
 **Test.** `PeerCombinationsTest`.
 
 The promise check's judge had demanded both parts for its analyst, a plain client, and so `ShortRunTest` failed on this fix. It now excuses the one part that the analyst never gets in a run, and nothing if it gets both.
+An independent tester (a model) read that change, and judged it intended with one weaker edge: a wrong block from before the first part was sent is excused too.

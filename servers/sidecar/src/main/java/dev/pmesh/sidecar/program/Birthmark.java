@@ -40,6 +40,8 @@ public final class Birthmark {
     Set<String> neighbours =
         processes.stream()
             .filter(process -> !process.equals(ProcessHandle.current()))
+            // One that has ended has no command, though its parent has yet to collect it.
+            .filter(process -> process.info().command().isPresent())
             .flatMap(process -> Stream.ofNullable(Proc.nameIfAlive(process)))
             .collect(toSet());
     for (ProcessHandle process : processes) {
