@@ -37,20 +37,14 @@ It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("r
 
 ## From 1abab655 on
 
-An independent tester (a model) **read these changes and did not run them**, up to 9eee8b5f. The remedies are untried. The verdicts on ad5c5fe9, 3aa29cc8, dcf42ad6 and 9e84f3cb are another such tester's.
+An independent tester (a model) **read these changes and did not run them**, up to 9eee8b5f. The remedies for `UnapprovedChainsTest`, `DumpedMigrationsTest`, `GradualEnrolmentTest`, `RevokedNodeTest` and `UnseenLossesTest`, and part of those for `IntermediatesTest` and `IndirectLabelsTest`, were applied as proposed and not checked again. Those below are still to do. The verdicts on ad5c5fe9, 3aa29cc8, dcf42ad6 and 9e84f3cb are another such tester's.
 
 | Change | Commit | Verdict | Why | To give the strictness back |
 | --- | --- | --- | --- | --- |
 | Under consent, the stand-in's consumers that write each member's row take batches of one | fd0088d3 | **Weaker** | The workload still says 64 and 100. The product now blocks such a batch once and takes it apart, and no run under load meets that. The old sizes were not tried. | Keep the sizes, let `BlockedException` leave the handler, and excuse only a block whose records come again. |
 | The stand-in's checker lets a record's target explain its skip | fd0088d3 | **Weaker** | Only `browse` and `view_profile` read their target. A needless skip of a swipe's record now passes if that unrelated member has withdrawn. | Count the target only if the record's flow has a step with that key. |
-| `UnapprovedChainsTest` ends a chain if a declassifier removes all categories, also under consent | 72e77407 | **Weaker** | That data keeps its members, so it is not public. In such a policy no edit is judged now, not even one that drops a purpose's consent. | Go on with the chain, and excuse only the new flows that an edit of `destinations` brings. |
-| `UnapprovedChainsTest` lets a copy go where three members' data may | 72e77407 | **Weaker**, slightly | None of the three has withdrawn from `product`, and their data counts even if only a declassified form may go there. | Add a member who has withdrawn from all purposes, and count only the data as it is. |
-| `IntermediatesTest` asks `mayLockOutIntermediates` in place of a database | 954994b0 | **Weaker** | The rule moved to `control revoke`, and no test runs that with such a root. All tests pass if the command drops its check. | Run the command: exit 3 and no list in force, and then a list with `--intermediates-listed`. |
-| `DumpedMigrationsTest`'s seven migrations are dumped without `before_dump` | c42f8181 | **Weaker** | The manual's command now follows migrations, but is tried with only one of them, on one table. It could hide any other. | Run the seven both ways. |
-| `GradualEnrolmentTest` has `matcher` read an old client's row, in place of `ads` | c42f8181 | **Weaker**, slightly | The row is meant to gain religion now, but `matcher` reads it with or without. | Assert its label. |
-| `IndirectLabelsTest` asks that a commit fail behind a lock, in place of a rollback's label | 8b2f5178 | **Weaker**, slightly | The new aim is sound, but any error passes, and no rollback is compared with the commit. | Expect 55P03, and compare rows and labels after both ends, with the guard closed. |
-| `RevokedNodeTest`'s thief waits 5 s, from 90 s | 2c0cf5a2, 89bcf3d1 | **Weaker**, slightly | The command's wait is intended. But a timeout counts as a refusal, so a slow node that accepts the key passes. | Restore the patience, or assert that the handshake failed. |
-| `UnseenLossesTest` reads the roots' status in place of an enforcer's verdict | 2c0cf5a2, f4730335 | **Weaker**, slightly | It looks once, just after the start, so roots that grant a moment later pass. | Assert that it stays so for two terms, or that an enforcer is refused. |
+| `IntermediatesTest`'s case of a root's first list is in `AdminCommandsTest`, with no database | 954994b0 | **Weaker**, slightly | It runs `control revoke` and asserts the lists in force, but no database makes it wait. | Run it with a database, and expect exit 3. |
+| `IndirectLabelsTest` asks that a commit fail behind a lock, in place of a rollback's label | 8b2f5178 | **Weaker**, slightly | It expects 55P03, but no rollback is compared with the commit. | Compare rows and labels after both ends, with the guard closed. One attempt timed out in its own wait, for a reason that was not found. |
 | `ThreadLocalsTest` expects a label after a reset to a computed value | 7e91f411, 92ea84c3 | Intended | That reset was the bug, and a constant's is still checked. A new case expects no label if a secret sets a flag to the value that it has. | |
 | `DepartingRowsTest` compares each moved row's first label; `GradualEnrolmentTest` tries to lower one row's label; `RestoredTablesTest` drops one trigger | c42f8181 | Intended | Old clients' writes now gain what they can read, and losing the other trigger counts as a restore. The labels are asserted as exactly. | |
 | `ColdStartTest`'s restored logs keep their lineage | 2c0cf5a2, f4730335 | Intended | So does a real restore. The assertions stand, and a new case has logs of two lineages. | |
