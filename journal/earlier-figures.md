@@ -538,3 +538,18 @@ pmesh bench workloads/evening-peak.json --rate 7000 --seconds 20 --warmup 75 --d
 | Requests completed | 62%; 97%; 69% | All |
 | p50 wait, ms | 401; 220; 332 | 23; 23; 27 |
 | p99 wait, ms | Failed | 78; 74; 95 |
+
+## Capacity before the fixes, against 135fd41f
+
+The tuned code of 0ec81624 took turns with 135fd41f, and is "today's" here. Its median wait is 3 to 4 ms shorter. The tax is the same within its noise, and capacity is no higher.
+
+| Guarded side of 135fd41f | Runs 1; 2; 3 |
+| --- | --- |
+| Wait, ms: p50; p99 | 26.5; 22.4; 23.3, and 86; 64; 65 |
+| The tax | 1.73; 1.53; 1.50 |
+| CPU a request, µs | 3,635; 3,564; 3,599 |
+| Capacity | 8,000; 10,000; 12,000 |
+| Completed at 12,000 a second | 98.4%; 99.4%; 99.99%, where today's code has 95.2%; 97.0%; 94.9% |
+| Completed at 14,000 | 41%; 83%; 84%, where today's has 53%; 98%; 99% |
+
+Why the step of 12,000 fares worse today is not known. The tax of 87e1fe6a was [2.0 to 3.6](#the-main-job-at-67e30b76), and it held under 8,000. The goal of twice that capacity is not shown.

@@ -37,3 +37,17 @@ Its single commits were lost, and it is one commit, 0ec81624. Commits that older
 | Violations; needless blocks | 0; 0 | 0; 0 |
 
 So a request takes about 4% more CPU, by the medians. The tax is worse in every run, in the two quiet ones because the baseline was faster. No single fix was timed, and this job uses no consent.
+
+After the second group of fixes, 135fd41f and 9eee8b5f ran in turn in the same way. The host withheld at most 0.1% of the cores.
+
+| Runs 1; 2; 3 | 135fd41f | 9eee8b5f |
+| --- | --- | --- |
+| Tax | 1.45; 1.43; 1.46 | 1.46; 1.49; 1.62 |
+| Guarded p99, ms | 64; 61; 58 | 59; 58; 62 |
+| The baseline's | 44; 42; 40 | 41; 39; 38 |
+| Guarded p50, ms | 22.3; 21.9; 20.9 | 20.4; 19.8; 20.3 |
+| Guarded CPU a request, µs | 3,338; 3,344; 3,235 | 3,518; 3,438; 3,505 |
+| CPU ratio | 1.36; 1.37; 1.38 | 1.40; 1.40; 1.42 |
+| Violations; needless blocks | 0; 0 | 0; 0 |
+
+All the fixes together take about 5% more CPU, by the medians. The tax is worse in every run, though within each run's error.
