@@ -541,7 +541,7 @@ pmesh bench workloads/evening-peak.json --rate 7000 --seconds 20 --warmup 75 --d
 
 ## Capacity before the fixes, against 135fd41f
 
-The tuned code of 0ec81624 took turns with 135fd41f, and is "today's" here. Its median wait is 3 to 4 ms shorter. The tax is the same within its noise, and capacity is no higher.
+The tuned code that became 0ec81624 took turns with 135fd41f, and is "today's" here. Its median wait is 3 to 4 ms shorter. The tax is the same within its noise, and capacity is no higher.
 
 | Guarded side of 135fd41f | Runs 1; 2; 3 |
 | --- | --- |
