@@ -67,7 +67,7 @@ public final class Child implements AutoCloseable {
   /** Ends the process at once, as a crash would, and waits until it is gone. */
   public synchronized void kill() {
     ProcessTrees.kill(handle());
-    process.onExit().join();
+    awaitEnd();
   }
 
   /** Asks the process to end, and kills it if it has not after 20 seconds. */
@@ -77,7 +77,7 @@ public final class Child implements AutoCloseable {
 
   public synchronized void stop(Duration grace) {
     ProcessTrees.stop(handle(), grace);
-    process.onExit().join();
+    awaitEnd();
   }
 
   public void pause() {
@@ -90,7 +90,8 @@ public final class Child implements AutoCloseable {
 
   /** Waits for the process to end by itself, and gives its exit code. */
   public int exitCode() {
-    return process.onExit().join().exitValue();
+    awaitEnd();
+    return process.exitValue();
   }
 
   /** Lets the running process outlive this JVM. */
@@ -146,6 +147,13 @@ public final class Child implements AutoCloseable {
   private IllegalStateException failure(String cause) {
     return new IllegalStateException(
         launch.name() + " " + cause + ". " + launch.log() + " ends with:\n" + logTail());
+  }
+
+  /** Once it is gone, {@code onExit} waits for whatever has been given its number since. */
+  private void awaitEnd() {
+    if (process.isAlive()) {
+      process.onExit().join();
+    }
   }
 
   private static Process spawn(Launch launch, Map<String, String> environment) {

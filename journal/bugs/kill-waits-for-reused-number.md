@@ -1,0 +1,11 @@
+# kill-waits-for-reused-number
+
+**Found by** the developers (models), in a thread dump of a test that hung on a busy machine.
+
+**How it showed.** Closing a node that had been killed a minute before never returned.
+
+**Cause.** For a child that is already collected, the JDK's `Process.onExit` polls its number. The machine's 32,768 numbers had wrapped, and another program's thread had that one.
+
+**Fix.** `Child` waits only for a process that is still alive.
+
+**Test.** None, as a test cannot choose a process's number without a namespace of its own.
