@@ -22,8 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class Pipe implements ShardDataSource.Line {
   static final String LOST = "08006";
 
+  /**
+   * It also has the server end a statement whose pipe is closed, or slow ones would pile up. A
+   * commit that waits for a standby is not ended so.
+   */
   private static final String IDENTIFY =
-      "SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.current_setting('cluster_name')";
+      """
+      SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.current_setting('cluster_name'),
+        CASE WHEN pg_catalog.version() OPERATOR(pg_catalog.~~) '%linux%'
+          THEN pg_catalog.set_config('client_connection_check_interval', '2s', false) END""";
+
   private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long COMMIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
