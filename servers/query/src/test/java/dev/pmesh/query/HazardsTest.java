@@ -7,11 +7,13 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.audit.AuditEvent.Kind;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.query.wire.Link;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -145,19 +147,39 @@ class HazardsTest extends OnEngine {
     assertThat(backends("slow")).doesNotContain("active");
   }
 
-  @Test
-  void aClientThatStopsReadingHoldsUpNeitherMemoryNorATightening() throws Exception {
+  /**
+   * If the tightening finds the engine between two writes, it sends a block and stays connected.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClientThatStopsReadingHoldsUpNeitherMemoryNorATightening(boolean stuck) throws Exception {
     try (RawClient ads = new RawClient("marketer")) {
       ads.query("SELECT city AS stuck, repeat('x', 1000) " + ENDLESS);
       assertThat(ads.read().type()).isEqualTo('T');
       // The socket's buffers fill, and the engine stops asking the warehouse for rows.
       String idle =
           "SELECT 1 FROM pg_stat_activity WHERE state = 'idle in transaction' AND state_change < now() - interval '1 s'";
-      await().atMost(PATIENCE).until(() -> !direct(idle).isEmpty());
+      if (stuck) {
+        await().atMost(PATIENCE).until(() -> !direct(idle).isEmpty() && engineWaitsForAClient());
+      }
       mesh.apply(TIGHTER);
-      await().atMost(PATIENCE).until(() -> direct(idle).isEmpty());
-      assertThat(ads.drain()).isLessThan(64 << 20);
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  direct("SELECT 1 FROM pg_locks WHERE relation = 'public.members'::regclass")
+                      .isEmpty());
+      assertThat(ads.drainUntilCutOrBlocked()).isLessThan(64 << 20);
     }
+  }
+
+  private static boolean engineWaitsForAClient() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(Link.class.getName())
+                    && frame.getMethodName().equals("flush"));
   }
 
   @Test

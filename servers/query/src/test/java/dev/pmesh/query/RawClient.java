@@ -1,6 +1,7 @@
 package dev.pmesh.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
@@ -8,6 +9,7 @@ import dev.pmesh.jdbc.PowerCut;
 import dev.pmesh.protocol.tls.Role;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -96,17 +98,19 @@ final class RawClient implements AutoCloseable {
     return String.join("", untilReady().stream().map(reply -> "" + reply.type).toList());
   }
 
-  /** Reads until the connection ends, and says how many bytes that took. */
-  long drain() throws IOException {
+  /** Reads rows until the connection ends or a block does, and says how many bytes they had. */
+  long drainUntilCutOrBlocked() throws IOException {
     long bytes = 0;
     try {
-      for (int count = 0; count >= 0; count = in.read(new byte[1 << 16])) {
-        bytes += count;
+      Reply reply = read();
+      for (; reply.type == 'D'; reply = read()) {
+        bytes += reply.body.length();
       }
-    } catch (SSLException | SocketException cutInTheMiddle) {
+      assertThat(reply.body).contains("blocked by policy");
+      return bytes;
+    } catch (EOFException | SSLException | SocketException cutInTheMiddle) {
       return bytes;
     }
-    return bytes;
   }
 
   @Override
