@@ -1,5 +1,6 @@
 package dev.pmesh.pipeline;
 
+import com.google.common.collect.Maps;
 import dev.pmesh.jdbc.internal.guard.Replay;
 import dev.pmesh.jdbc.internal.store.Schema;
 import io.vertx.sqlclient.RowSet;
@@ -7,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class Standbys implements Pipe.Owner {
   private final Schema schema;
   private final Steering steering;
   private final List<Pipe> pipes = List.of(new Pipe(this), new Pipe(this));
+  private final Map<Pipe, EarlyAnswers> early;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final List<Covered> ahead = new ArrayList<>();
   private State state = State.OPENING;
@@ -63,6 +67,7 @@ final class Standbys implements Pipe.Owner {
     this.primary = primary;
     this.schema = schema;
     this.steering = steering;
+    this.early = Maps.toMap(pipes, pipe -> new EarlyAnswers(pipe, primary, schema, this::fail));
   }
 
   void open(Primary.Route route) {
@@ -129,6 +134,7 @@ final class Standbys implements Pipe.Owner {
             return;
           }
           needed = Math.max(needed, position(found, 0));
+          answersOf(pipe).noteShown(found.getString(2));
           awaitReplay(
               pipe,
               needed,
@@ -181,7 +187,10 @@ final class Standbys implements Pipe.Owner {
     for (int i = 0; i < covered; i++) {
       ahead.add(new Covered(waiting.remove(), needed));
     }
-    take(one -> one.position <= replayed).forEach(one -> chosen.send(one.read));
+    for (Covered one : take(any -> any.position <= replayed)) {
+      EarlyAnswers answers = answersOf(chosen);
+      chosen.send(one.read.answeredBy(rows -> answers.add(one.read, rows)));
+    }
     if (keepsUp && !ahead.isEmpty()) {
       sendOnTrial(take(any -> true));
     }
@@ -196,6 +205,10 @@ final class Standbys implements Pipe.Owner {
     }
   }
 
+  private EarlyAnswers answersOf(Pipe pipe) {
+    return Objects.requireNonNull(early.get(pipe));
+  }
+
   private List<Covered> take(Predicate<Covered> wanted) {
     List<Covered> taken = new ArrayList<>();
     ahead.removeIf(one -> wanted.test(one) && taken.add(one));
@@ -205,13 +218,14 @@ final class Standbys implements Pipe.Owner {
   /** The standby will most likely have caught up when they arrive. A question before them tells. */
   private void sendOnTrial(List<Covered> reads) {
     long[] reached = {-1};
+    EarlyAnswers answers = answersOf(chosen);
     ask(chosen, PROGRESS, row -> reached[0] = position(row, 0));
     for (Covered one : reads) {
       chosen.send(
           one.read.answeredBy(
               rows -> {
                 if (reached[0] >= one.position) {
-                  one.read.onAnswer().accept(rows);
+                  answers.add(one.read, rows);
                 } else {
                   ahead.add(one);
                   if (state == State.IDLE) {
@@ -258,6 +272,7 @@ final class Standbys implements Pipe.Owner {
     if (areReady()
         ? (!waiting.isEmpty() && waiting.element().isLate(now))
             || ahead.stream().anyMatch(one -> one.read.isLate(now))
+            || early.values().stream().anyMatch(answers -> answers.areLate(now))
         : now - lastUsed > SETTING_UP.toNanos()) {
       fail();
     } else if (now - lastUsed > IDLE.toNanos()) {
@@ -282,6 +297,7 @@ final class Standbys implements Pipe.Owner {
   void close() {
     state = State.ENDED;
     pipes.forEach(pipe -> pipe.end(null));
+    early.values().forEach(EarlyAnswers::close);
     take(any -> true).forEach(one -> waiting.add(one.read));
     for (Request read; (read = waiting.poll()) != null; ) {
       read.giveUp(Failures.late());

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,8 +21,11 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 @Timeout(150)
 class PipesOnThreeCopiesTest extends OnThreeCopies {
-  @Test
-  void readsLeaveASlowPrimaryAndStillShowEveryAcknowledgedWrite() throws Exception {
+  private interface Reads {
+    void run(Clients clients, List<PostgresNode> standbys) throws Exception;
+  }
+
+  private void withASlowPrimary(Reads reads) throws Exception {
     PostgresNode leader = primary();
     List<PostgresNode> standbys =
         copies.keySet().stream().filter(node -> !node.equals(leader)).toList();
@@ -40,27 +44,80 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
               () ->
                   clients.ask("app", Clients.READ, 1L).get().label().isEmpty()
                       && hasRead(standbys));
-      for (PostgresNode standby : standbys) {
-        try (Connection admin = standby.admin()) {
-          Fixtures.run(admin, "ALTER SYSTEM SET recovery_min_apply_delay = '150ms'");
-          Fixtures.run(admin, "SELECT pg_reload_conf()");
-        }
-      }
-      for (long id = 10; id < 20; id++) {
-        site.write("INSERT INTO notes (id, body) VALUES (" + id + ", 'quaker')", "religion");
-        assertThat(clients.ask("app", Clients.READ, id).get())
-            .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
-      }
-      requireNonNull(copies.get(standbys.get(0))).pause();
-      assertThat(clients.ask("app", Clients.READ, 10L).get().rows()).containsExactly("[quaker]");
+      reads.run(clients, standbys);
     }
   }
 
+  @Test
+  void readsLeaveASlowPrimaryAndStillShowEveryAcknowledgedWrite() throws Exception {
+    withASlowPrimary(
+        (clients, standbys) -> {
+          for (PostgresNode standby : standbys) {
+            try (Connection admin = standby.admin()) {
+              Fixtures.run(admin, "ALTER SYSTEM SET recovery_min_apply_delay = '150ms'");
+              Fixtures.run(admin, "SELECT pg_reload_conf()");
+            }
+          }
+          for (long id = 10; id < 20; id++) {
+            site.write("INSERT INTO notes (id, body) VALUES (" + id + ", 'quaker')", "religion");
+            assertThat(clients.ask("app", Clients.READ, id).get())
+                .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
+          }
+          requireNonNull(copies.get(standbys.get(0))).pause();
+          assertThat(clients.ask("app", Clients.READ, 10L).get().rows())
+              .containsExactly("[quaker]");
+        });
+  }
+
+  @Test
+  void butNoneThatThePrimaryHasYetToShow() throws Exception {
+    String row = "SELECT 1 FROM public.notes WHERE id = 10";
+    withASlowPrimary(
+        (clients, standbys) -> {
+          try (Connection writer =
+              site.lock("INSERT INTO notes (id, body, pmesh_label) VALUES (10, 'early', '-')")) {
+            String backend = Fixtures.run(writer, "SELECT pg_backend_pid()").get(0);
+            Fixtures.run(writer, "SET synchronous_commit = remote_apply");
+            awaitOnEach(standbys, "SELECT pg_wal_replay_pause()");
+            awaitOnEach(standbys, "SELECT 1 WHERE pg_get_wal_replay_pause_state() = 'paused'");
+            Future<?> commit = site.inBackground(() -> Fixtures.run(writer, "COMMIT"));
+            awaitOnEach(
+                List.of(primary()),
+                "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = " + backend);
+            signal("-STOP", backend);
+            try {
+              awaitOnEach(standbys, "SELECT pg_wal_replay_resume()");
+              awaitOnEach(standbys, row);
+              assertThat(site.admin(row)).isEmpty();
+              assertThat(clients.ask("app", Clients.READ, 10L).get().rows()).isEmpty();
+            } finally {
+              signal("-CONT", backend);
+            }
+            commit.get();
+            assertThat(clients.ask("app", Clients.READ, 10L).get().rows())
+                .containsExactly("[early]");
+          }
+        });
+  }
+
+  private static void signal(String signal, String process) throws Exception {
+    assertThat(new ProcessBuilder("kill", signal, process).start().waitFor()).isZero();
+  }
+
+  private static void awaitOnEach(List<PostgresNode> servers, String query) throws SQLException {
+    for (PostgresNode server : servers) {
+      try (Connection admin = server.admin()) {
+        Site.patiently().until(() -> !Fixtures.run(admin, query).isEmpty());
+      }
+    }
+  }
+
+  /** The question about transactions follows each answer to a read. */
   private static boolean hasRead(List<PostgresNode> standbys) throws SQLException {
     for (PostgresNode standby : standbys) {
       try (Connection admin = standby.admin()) {
         String readers =
-            "SELECT 1 FROM pg_stat_activity WHERE usename = 'service:app' AND query LIKE '%notes%'";
+            "SELECT 1 FROM pg_stat_activity WHERE usename = 'service:app' AND query ~ 'notes|pg_xact_status'";
         if (!Fixtures.run(admin, readers).isEmpty()) {
           return true;
         }

@@ -61,6 +61,9 @@ record Execution(Session session, Plans plans, boolean permittedRowsOnly) {
             ? new PermittedRows(session, runner, plan, parameters).run()
             : new Reads(session, runner, plan, parameters).run();
     conflicts.labelHeldLocks(plans, plan);
+    if (!plan.isQueryOfNoTable()) {
+      session.awaitPrimary(plans);
+    }
     return outcome;
   }
 }

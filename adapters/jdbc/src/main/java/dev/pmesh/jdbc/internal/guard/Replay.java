@@ -22,10 +22,12 @@ import org.postgresql.replication.LogSequenceNumber;
 public final class Replay {
   private static final long POLL_NANOS = 500_000;
 
-  /** For the primary: how far a standby must replay, or '' if it does not follow, and a token. */
+  /**
+   * For the primary: how far a standby must replay ('' if it does not follow), a token, a snapshot.
+   */
   public static final String POSITION =
       "SELECT coalesce(pmesh.at(?), pmesh.position_for(?)::text, ''),"
-          + " (SELECT id || '/' || token FROM pmesh.tokens ORDER BY id DESC LIMIT 1)";
+          + " (SELECT id || '/' || token FROM pmesh.tokens ORDER BY id DESC LIMIT 1), pg_current_snapshot()::text";
 
   private static final String REACHED = "SELECT 1 WHERE pg_last_wal_replay_lsn() >= ?::pg_lsn";
   public static final String HAS_TOKEN =
@@ -48,7 +50,10 @@ public final class Replay {
   /** The run of the primary whose history the standby is known to share. */
   private String followed = "";
 
-  private record Position(String lsn, String token) {}
+  /** What the primary showed before the last query. */
+  private String shown = "";
+
+  private record Position(String lsn, String token, String snapshot) {}
 
   Replay(Connection physical, Transaction transaction) {
     this.physical = physical;
@@ -71,7 +76,7 @@ public final class Replay {
         primary
             .list(
                 POSITION,
-                row -> new Position(row.getString(1), row.getString(2)),
+                row -> new Position(row.getString(1), row.getString(2), row.getString(3)),
                 schema.stamp(),
                 name)
             .get(0);
@@ -96,6 +101,24 @@ public final class Replay {
       }
       followed = run;
     }
+    shown = position.snapshot;
     return true;
+  }
+
+  /** Call after each query that followed {@link #await}. See {@link Overtaking}. */
+  void awaitPrimary(Access primary, Schema schema) throws SQLException {
+    String newer = Queries.run(physical, Overtaking.NEWER, shown).get(0);
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(primary.timeoutSeconds());
+    while (!newer.equals(Overtaking.NONE)
+        && primary.run(Overtaking.SHOWN, newer, schema.stamp()).isEmpty()) {
+      if (System.nanoTime() - deadline >= 0) {
+        throw new SQLException(
+            "the standby "
+                + name
+                + " has commits that still wait for a confirmation on the primary",
+            "57P03");
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
   }
 }

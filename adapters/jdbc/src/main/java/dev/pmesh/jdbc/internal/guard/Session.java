@@ -164,6 +164,13 @@ final class Session {
     }
   }
 
+  /** Call after a query that followed {@link #awaitReplay}, before its rows are handed on. */
+  void awaitPrimary(Plans plans) throws SQLException {
+    if (replay != null) {
+      replay.awaitPrimary(access(), plans.schema());
+    }
+  }
+
   /** Whether this is a query of no table by code in no zone, as pools and frameworks make. */
   boolean needsNoZone(Plan plan) {
     return plan.isQueryOfNoTable() && Zone.find().isEmpty();

@@ -170,6 +170,7 @@ final class Untraced {
     // A plan that the server keeps may hold what a function read for an earlier one.
     runner.unprepared = true;
     PreparedStatement done = unguarded(() -> runner.run(sql, parameters));
+    session.awaitPrimary(plans);
 
     List<Input> written = new ArrayList<>();
     Footprint footprint = footprint(plans, before, written, refusal);
