@@ -68,7 +68,21 @@ LANGUAGE sql IMMUTABLE AS $$
   SELECT CASE WHEN string_to_array(split_part(own, ',-,', 1), ',') <@ string_to_array(given || ',-', ',')
     THEN '' ELSE '-,-,' END || pmesh.joined(own, given) $$;
 
--- The next two give null, or stop the statement.
+-- Seconds since the machine started, which no step of its clock moves. Infinite if it does not tell,
+-- as to an owner who is no superuser.
+CREATE OR REPLACE FUNCTION pmesh.uptime() RETURNS float8
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN split_part(pg_read_file('/proc/uptime', 0, 64), ' ', 1)::float8;
+EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
+  RETURN 'Infinity';
+END $$;
+
+-- The next three give null, or stop the statement. The machine rounds its uptime down to 10 ms.
+CREATE OR REPLACE FUNCTION pmesh.before_uptime(deadline float8) RETURNS text LANGUAGE sql AS $$
+  SELECT CASE WHEN deadline = 'Infinity' THEN NULL
+    WHEN pmesh.uptime() + 0.01 >= deadline THEN pmesh.fail('PM002') END $$;
+
 CREATE OR REPLACE FUNCTION pmesh.before(deadline float8) RETURNS text LANGUAGE sql AS $$
   SELECT CASE WHEN clock_timestamp() >= to_timestamp(deadline) THEN pmesh.fail('PM002') END $$;
 
@@ -76,9 +90,13 @@ CREATE OR REPLACE FUNCTION pmesh.within(label text, ceiling text) RETURNS text L
   SELECT CASE WHEN NOT pmesh.covers(ceiling, label) THEN pmesh.fail('PM003') END $$;
 
 -- The last checks of a write that commits by itself. Gives the label. An empty ceiling is none.
-CREATE OR REPLACE FUNCTION pmesh.settled(label text, ceiling text, deadline float8) RETURNS text
-LANGUAGE plpgsql AS $$
+DROP FUNCTION IF EXISTS pmesh.settled(text, text, float8);
+CREATE OR REPLACE FUNCTION pmesh.settled(label text, ceiling text, deadline float8, uptime float8)
+RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
+  IF uptime < 'Infinity' THEN
+    label := coalesce(pmesh.before_uptime(uptime), label);
+  END IF;
   IF ceiling <> '' THEN
     RETURN coalesce(pmesh.within(label, ceiling), pmesh.before(deadline), label);
   END IF;

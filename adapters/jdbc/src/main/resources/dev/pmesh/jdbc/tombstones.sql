@@ -110,8 +110,12 @@ END $$;
 -- Foreign keys are checked after a statement's rows, and may wait. A write that commits by itself
 -- deletes nothing here as its last step, which has its deadline checked after them.
 CREATE OR REPLACE FUNCTION pmesh.on_last_step() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  deadlines float8[] := nullif(current_setting('pmesh.deadline', true), '');
 BEGIN
-  PERFORM pmesh.before(nullif(current_setting('pmesh.deadline', true), '')::float8);
+  IF deadlines IS NOT NULL THEN
+    PERFORM pmesh.before(deadlines[1]), pmesh.before_uptime(deadlines[2]);
+  END IF;
   RETURN NULL;
 END $$;
 

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +64,8 @@ final class Copies {
             PATIENCE,
             rows -> {
               sampling = false;
-              rows.forEach(row -> clock.note(row.getDouble(0)));
+              rows.forEach(
+                  row -> clock.note(new ServerClock.Time(row.getDouble(0), row.getDouble(1))));
             },
             failure -> sampling = false,
             schema.stamp()));
@@ -100,13 +100,13 @@ final class Copies {
   /** While reads go elsewhere, this is also what shows that the primary is fast again. */
   private void renew(ReadLease lease, Schema schema) {
     renewing = true;
-    LongConsumer extend = lease.asking();
+    ReadLease.Question question = lease.asking();
     Request renewal =
         Request.own(
             ReadLease.REMAINING,
             PATIENCE,
             rows -> {
-              rows.forEach(row -> extend.accept(row.getLong(0)));
+              rows.forEach(row -> question.answer(row.getLong(0), row.getLong(1)));
               release(this::sendUnlessLate);
             },
             failure -> {

@@ -142,7 +142,7 @@ final class BatchWrite {
   private void combined(Entries arrays, int count, boolean saved) throws SQLException {
     boolean tracked = transaction.isCallers();
     Sql sql = plan.combination().sql(runner, arrays, tracked ? Setting.TRACKED : Setting.OWN);
-    Object[] own = arrays.after(StoredLabel.text(label), null, null, count);
+    Object[] own = arrays.after(StoredLabel.text(label), null, null, null, count);
     ResultSet result =
         saved
             ? runner.runAsAttempt(sql, arrays.first(), own)

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Combination {
   private static final String ENTRY = "pmesh_entry";
-  private static final int COUNT = -4;
+  private static final int COUNT = -5;
 
   /** Not one row for each entry, bad data, a broken constraint, or a type that does not fit. */
   private static final List<String> GIVES_WAY = List.of("21", "22", "23", "42");

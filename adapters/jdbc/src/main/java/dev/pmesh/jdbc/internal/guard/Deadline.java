@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.HolderClock;
 import java.sql.SQLException;
@@ -16,14 +17,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a commit in flight, and bounds it by the lease, if it writes to tables with purposes. */
 public final class Deadline {
   private Deadline() {}
 
   interface Committer {
-    /** Commits, unless the server's clock has reached the deadline, which may be infinite. */
-    void run(Double deadlineSeconds) throws SQLException;
+    /** Commits, unless one of the server's clocks has reached the deadline, if there is one. */
+    void run(ServerClock.@Nullable Time deadline) throws SQLException;
   }
 
   /**
@@ -45,16 +47,16 @@ public final class Deadline {
     List<Transfer> transfers = new ArrayList<>(1);
     boolean unknown = false;
     try {
-      double seconds = Double.POSITIVE_INFINITY;
+      ServerClock.Time deadline = null;
       for (Map.Entry<Target, Label> table : Sets.union(sent, held)) {
         // A late write to a carrier breaks no rule, since each read of it is checked.
         if (!table.getKey().under(gate.policy()).carrier()) {
           Transfer transfer = begin(gate, table.getKey(), table.getValue(), sent.contains(table));
           transfers.add(transfer);
-          seconds = Math.min(seconds, session.serverClock().at(transfer.deadlineNanos()));
+          deadline = session.serverClock().at(transfer.deadlineNanos()).orEarlier(deadline);
         }
       }
-      commit.run(seconds);
+      commit.run(deadline);
     } catch (SQLException e) {
       unknown = isOutcomeUnknown(e);
       throw e;

@@ -17,6 +17,8 @@ import java.util.Map;
 
 /** Commits or rolls back a transaction, with the checks and the labels that are then due. */
 final class Ending {
+  private static final String IN_TIME = "SELECT pmesh.before(?), pmesh.before_uptime(?); ";
+
   private final Session session;
   private final Connection physical;
   private final Transaction transaction;
@@ -112,14 +114,14 @@ final class Ending {
         holdings.transfers(gate),
         deadline -> {
           holdings.checkAgain(gate);
+          Runner runner = session.runner();
           String position =
-              session
-                  .runner()
-                  .commitOwn(
-                      deadline.isInfinite()
-                          ? Sql.of(first + statement)
-                          : Sql.of(first + "SELECT pmesh.before(?); " + statement, -1),
-                      deadline);
+              deadline == null
+                  ? runner.commitOwn(Sql.of(first + statement))
+                  : runner.commitOwn(
+                      Sql.of(first + IN_TIME + statement, -1, -2),
+                      deadline.wall(),
+                      deadline.uptime());
           last.note(witnessed ? position : null);
         });
   }

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * and fails with no effect unless that holds: no lock keeps it waiting, the row's label is within a
  * {@link Ceiling}, and a deadline has not passed. See journal/one-statement.md.
  *
- * <p>It takes the label, the ceiling and the deadline. After the caller's columns it gives the
- * row's label, and its {@linkplain LastCommit#POSITION position} or null.
+ * <p>It takes the label, the ceiling, and the deadline by the wall clock and as an uptime. After
+ * the caller's columns it gives the row's label, and its {@linkplain LastCommit#POSITION position}
+ * or null.
  */
 final class ShortPlan {
   /** Long enough for another write of the same row to be committed. */
@@ -32,8 +33,9 @@ final class ShortPlan {
   private static final Sql LAST_STEP =
       Sql.of(
           "), last AS (DELETE FROM pmesh.tombstones WHERE false) SELECT * FROM w"
-              + " WHERE set_config('pmesh.deadline', ?::float8::text, true) IS NOT NULL",
-          -3);
+              + " WHERE set_config('pmesh.deadline', ARRAY[?::float8, ?::float8]::text, true) IS NOT NULL",
+          -3,
+          -4);
 
   private final WritePlan plan;
   private final Supplier<Sql> plain = Suppliers.memoize(() -> render("NULL"));
@@ -54,7 +56,8 @@ final class ShortPlan {
 
   /** The last checks, as an expression that gives the label. */
   static Sql settled(Sql label) {
-    return Sql.concat("pmesh.settled(", label, Sql.of(", ?::text, ?::float8)", -2, -3));
+    return Sql.concat(
+        "pmesh.settled(", label, Sql.of(", ?::text, ?::float8, ?::float8)", -2, -3, -4));
   }
 
   boolean isPossible() {

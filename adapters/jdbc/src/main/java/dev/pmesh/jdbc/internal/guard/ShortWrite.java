@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.sql.SQLException;
@@ -53,8 +54,10 @@ final class ShortWrite {
     this.transfer = transfer;
 
     long spare = Math.max(0, transfer.leftNanos() - LIFE.toNanos());
-    double deadline = database.clock().at(transfer.deadlineNanos() - spare);
-    this.own = new Object[] {StoredLabel.text(label), ceiling.text(), deadline};
+    ServerClock.Time deadline = database.clock().at(transfer.deadlineNanos() - spare);
+    // Reading the uptime has a cost, and a late write to a carrier breaks no rule.
+    double uptime = transfer.destination().carrier() ? Double.POSITIVE_INFINITY : deadline.uptime();
+    this.own = new Object[] {StoredLabel.text(label), ceiling.text(), deadline.wall(), uptime};
   }
 
   /**

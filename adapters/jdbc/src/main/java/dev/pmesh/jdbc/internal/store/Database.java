@@ -38,6 +38,11 @@ public final class Database implements AutoCloseable {
   private static final int MAX_TICKS_SKIPPED = 10;
   private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(2);
 
+  /**
+   * A shard cannot fail over twice within this, as the first primary must be rewound in between.
+   */
+  private static final Duration ONE_FAILOVER = Duration.ofSeconds(2);
+
   private final Control control;
   private final Takeovers takeovers;
   private final LastCommit lastCommit;
@@ -381,7 +386,12 @@ public final class Database implements AutoCloseable {
     clock.forget();
     verified = true;
     Schema schema = schemaAt(found.at(epoch(access) + server(found.stamp())));
-    return new Known(schema, run, slot, number, Place.isKept(run) ? new ReadLease() : null);
+    ReadLease lease = Place.isKept(run) ? new ReadLease() : null;
+    if (lease != null
+        && (last == null || last.lease == null || last.lease.endsWithin(ONE_FAILOVER.negated()))) {
+      lease.begin(access, schema);
+    }
+    return new Known(schema, run, slot, number, lease);
   }
 
   private Schema schemaAt(Installation found) {

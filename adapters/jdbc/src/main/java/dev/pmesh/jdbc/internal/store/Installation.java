@@ -20,11 +20,16 @@ public record Installation(String name, String stamp, long code) {
       WHERE nspname = 'pmesh' AND relname IN ('installation', 'state') AND relkind = 'r'
         AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')""";
 
-  /** A restore drops the triggers first, and gives the grants last. */
+  /**
+   * A restore drops the triggers first, and gives the grants last. The function is the latest that
+   * this format has gained.
+   */
   private static final String WHOLE =
       """
       SELECT 1 FROM pg_trigger WHERE tgrelid = to_regclass('pmesh.state') AND tgname = 'reload'
-        AND has_table_privilege('public', tgrelid, 'SELECT')""";
+        AND has_table_privilege('public', tgrelid, 'SELECT')
+        AND EXISTS (SELECT FROM pg_proc
+          WHERE proname = 'uptime' AND pronamespace = to_regnamespace('pmesh'))""";
 
   /** Whether it has what a restore brings at its end, if the dump has grants. */
   public static boolean isWhole(Access access) throws SQLException {

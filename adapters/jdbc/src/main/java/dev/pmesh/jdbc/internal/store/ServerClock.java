@@ -5,9 +5,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
-/** Translates a lease's deadline to the server's wall clock, erring on the early side. */
+/**
+ * Translates a lease's deadline to the server's two clocks, erring on the early side. The wall
+ * clock may step back, and the uptime may leave out a pause of the machine, so a commit must meet
+ * both.
+ */
 public final class ServerClock {
-  public static final String NOW = "SELECT date_part('epoch', clock_timestamp())";
+  public static final String NOW = "SELECT date_part('epoch', clock_timestamp()), pmesh.uptime()";
 
   private static final long SAMPLE_LIFE_NANOS = 10_000_000_000L;
 
@@ -17,7 +21,25 @@ public final class ServerClock {
   private volatile @Nullable Sample sample;
 
   /** The server read its clock before {@code localNanos}. */
-  private record Sample(double serverSeconds, long localNanos) {}
+  private record Sample(Time server, long localNanos) {}
+
+  /**
+   * The columns of {@link #NOW}.
+   *
+   * @param wall seconds since 1970
+   * @param uptime seconds since the machine started, and infinite if it does not tell
+   */
+  public record Time(double wall, double uptime) {
+    public Time orEarlier(@Nullable Time other) {
+      return other == null
+          ? this
+          : new Time(Math.min(wall, other.wall), Math.min(uptime, other.uptime));
+    }
+
+    private Time plus(double seconds) {
+      return new Time(wall + seconds, uptime + seconds);
+    }
+  }
 
   public boolean hasSample() {
     return isYoungerThan(SAMPLE_LIFE_NANOS);
@@ -28,8 +50,8 @@ public final class ServerClock {
     return !isYoungerThan(SAMPLE_LIFE_NANOS / 2);
   }
 
-  public void note(double serverSeconds) {
-    sample = new Sample(serverSeconds, HolderClock.nanos());
+  public void note(Time server) {
+    sample = new Sample(server, HolderClock.nanos());
   }
 
   private boolean isYoungerThan(long nanos) {
@@ -40,20 +62,22 @@ public final class ServerClock {
   /** Reads the server's clock, unless that was done lately. */
   public ServerClock sampled(Connection connection) throws SQLException {
     if (!hasSample()) {
-      note(Queries.list(connection, NOW, row -> row.getDouble(1)).get(0));
+      note(
+          Queries.list(connection, NOW, row -> new Time(row.getDouble(1), row.getDouble(2)))
+              .get(0));
     }
     return this;
   }
 
   /**
-   * Seconds since 1970 that the server's clock will have reached at a {@link HolderClock} time. See
-   * that there is a sample first. If it has been forgotten since, this is long past.
+   * What the server's clocks will have reached at a {@link HolderClock} time. See that there is a
+   * sample first. If it has been forgotten since, this is long past.
    */
-  public double at(long deadlineNanos) {
+  public Time at(long deadlineNanos) {
     Sample known = sample;
     return known == null
-        ? 0
-        : known.serverSeconds + (deadlineNanos - known.localNanos) / 1e9 - DRIFT_SECONDS;
+        ? new Time(0, 0)
+        : known.server.plus((deadlineNanos - known.localNanos) / 1e9 - DRIFT_SECONDS);
   }
 
   /** Call when the server or its clock may have changed. */

@@ -83,7 +83,7 @@ final class Stall {
     throw new SQLException(cause + "'pmesh status'", "53000");
   }
 
-  private static boolean confirms(Access primary) throws SQLException {
+  static boolean confirms(Access primary) throws SQLException {
     try {
       primary.run(COMMIT);
       return true;
