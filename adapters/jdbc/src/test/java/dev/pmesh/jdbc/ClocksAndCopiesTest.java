@@ -35,10 +35,14 @@ class ClocksAndCopiesTest extends Recovery {
   @Test
   void alsoATransactions() throws Exception {
     start(false);
-    String later =
+    site.admin("CREATE SEQUENCE pmesh.skipped");
+    site.admin(
         site.admin("SELECT pg_get_functiondef('pmesh.uptime'::regproc)")
             .get(0)
-            .replace("RETURN split_part", "RETURN 3600 + split_part");
+            .replace(
+                "RETURN split_part",
+                "RETURN coalesce(pg_sequence_last_value('pmesh.skipped'), 0) + split_part"));
+    String later = "SELECT setval('pmesh.skipped', 3600)";
     assertThat(afterALateCommit(site, PICK + ", (3, '')", () -> site.admin(later)))
         .containsExactly("1");
   }
