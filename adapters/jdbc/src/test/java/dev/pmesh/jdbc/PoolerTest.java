@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -205,6 +207,28 @@ class PoolerTest extends OnDatabase {
         connection.commit();
       }
     }
+  }
+
+  @Test
+  void aWriteThatWaitsForItsTableHoldsUpNoTightening() throws Exception {
+    try (Connection writer = guarded.getConnection()) {
+      IntFunction<Callable<?>> pick =
+          id ->
+              () -> {
+                try (Scope zone = site.enter("app", "location")) {
+                  return Site.run(writer, "INSERT INTO ads_picks VALUES (" + id + ", '')");
+                }
+              };
+      pick.apply(1).call();
+      Future<?> write;
+      try (Connection migration = site.lock("LOCK ads_picks IN SHARE MODE")) {
+        write = site.waiting(pick.apply(2));
+        Future<?> fence = site.mesh.applyAsync(Site.TIGHTER);
+        Site.patiently().atMost(Duration.ofSeconds(40)).until(fence::isDone);
+      }
+      assertThatThrownBy(write::get).hasCauseInstanceOf(BlockedException.class);
+    }
+    assertThat(site.admin("SELECT id FROM ads_picks")).containsExactly("1");
   }
 
   private List<String> statesOfSessions() throws SQLException {

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Fingerprints;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
 import dev.pmesh.sql.Limits;
@@ -127,7 +128,19 @@ final class Runner {
     }
   }
 
-  /** The same for a statement of the guard's. Gives its first value, if it has one. */
+  /**
+   * The same for a {@link ShortWrite}. Behind a pooler the guard cannot see that one waits for its
+   * table, but can limit that wait at no cost.
+   */
+  PreparedStatement commitImpatiently(Sql sql, Parameters parameters, Object... own)
+      throws SQLException {
+    return GuardRole.isPooled(physical)
+        ? GuardRole.with(
+            physical, "lock_timeout", ShortPlan.PATIENCE, () -> commit(sql, parameters, own))
+        : commit(sql, parameters, own);
+  }
+
+  /** As {@link #commit}, for a statement of the guard's. Gives its first value, if it has one. */
   @Nullable String commitOwn(Sql sql, Object... own) throws SQLException {
     int kept = open.size();
     try {

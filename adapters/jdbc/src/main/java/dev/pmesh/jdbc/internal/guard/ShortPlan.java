@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShortPlan {
   /** Long enough for another write of the same row to be committed. */
-  static final String IMPATIENT = "set_config('lock_timeout', '50', true) IS NOT NULL";
+  static final String PATIENCE = "50";
+
+  static final String IMPATIENT =
+      "set_config('lock_timeout', '" + PATIENCE + "', true) IS NOT NULL";
 
   /** See {@code pmesh.on_last_step}. */
   private static final Sql LAST_STEP =

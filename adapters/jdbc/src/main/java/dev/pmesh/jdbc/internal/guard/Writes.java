@@ -110,7 +110,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     write.leaveFenceWhile(runner::commitWaitsForALock);
     ResultSet row;
     try {
-      row = runner.commit(sql, parameters, own.apply(write.own())).getResultSet();
+      row = runner.commitImpatiently(sql, parameters, own.apply(write.own())).getResultSet();
     } catch (SQLException e) {
       if (write.failed(e)) {
         return null;
