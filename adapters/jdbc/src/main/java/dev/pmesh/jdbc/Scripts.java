@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import com.google.common.collect.Lists;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Dependencies;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
@@ -35,6 +36,7 @@ final class Scripts {
           "effects.sql",
           "changes.sql",
           "printing.sql",
+          "logging.sql",
           "migrations.sql",
           "restores.sql",
           "restored.sql",
@@ -157,6 +159,7 @@ final class Scripts {
           operator,
           Queries.resource(Scripts.class, script)
               .replace(STEP, Dependencies.stepAsFunction())
+              .replace("{quiet-log.sql}", GuardRole.QUIET_LOG)
               .replace("{strangers}", StoredLabel.STRANGERS));
     }
   }

@@ -3,6 +3,7 @@ package dev.pmesh.pipeline;
 import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.jdbc.failover.ShardDataSource;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
 import io.vertx.pgclient.PgException;
 import io.vertx.pgclient.impl.PgConnectionImpl;
@@ -83,10 +84,12 @@ final class Pipe implements ShardDataSource.Line {
     if (!standby) {
       unwatch = dialer.watch(server, this);
     }
+    String first =
+        IDENTIFY + (settings.containsKey("pmesh.guard") ? ", " + GuardRole.KEEP_LOG_QUIET : "");
     var unused =
         dialer
             .dial(server, settings)
-            .compose(opened -> adopt(opened).query(IDENTIFY).execute())
+            .compose(opened -> adopt(opened).query(first).execute())
             .onComplete(
                 (rows, failure) -> {
                   if (failure != null) {

@@ -40,6 +40,17 @@ public final class GuardRole {
           + QUIET_LOG
           + ") safe, current_setting(name, true) value WHERE value !~* ('^(' || pattern || '|)$'))";
 
+  /** Has a session keep those settings through a reload, where a superuser has enrolled. */
+  public static final String KEEP_LOG_QUIET = "pmesh.keep_log_quiet()";
+
+  /** It is not there before enrolment, or in the middle of a restore. */
+  private static final String MAY_KEEP_LOG_QUIET =
+      """
+      EXISTS (SELECT FROM pg_proc, coalesce(nullif(%s, ''), current_user) guard
+        WHERE proname = 'keep_log_quiet' AND pronamespace = to_regnamespace('pmesh')
+          AND has_schema_privilege(guard, pronamespace, 'USAGE') AND has_function_privilege(guard, oid, 'EXECUTE'))"""
+          .formatted(ROLE);
+
   private static final String INSPECT =
       Arrays.stream(Setting.values())
           .map(Setting::query)
@@ -47,7 +58,7 @@ public final class GuardRole {
               Collectors.joining(
                   ", ",
                   "SELECT pg_backend_pid(), current_setting('" + ISOLATION + "'), " + ROLE + ", ",
-                  ", " + LOGGING));
+                  ", " + LOGGING + ", " + MAY_KEEP_LOG_QUIET));
 
   /** The server frees a silent client's locks after 10 s, also if it was sending just then. */
   private static final String KEEP_ALIVE =
@@ -134,6 +145,9 @@ public final class GuardRole {
     settings.put(ISOLATION, isolation.sql());
     StringBuilder all = new StringBuilder(KEEP_ALIVE);
     settings.forEach((name, value) -> all.append("; SET " + name + " = '" + value + "'"));
+    if (found.getBoolean(column + 1)) {
+      all.append("; SELECT " + KEEP_LOG_QUIET);
+    }
     Queries.run(connection, all.toString());
     return new Taken(connection, isolation);
   }

@@ -18,14 +18,15 @@ import org.postgresql.util.HostSpec;
  */
 public record Login(
     InetSocketAddress server, Map<String, String> settings, @Nullable String obstacle) {
-  /** The server does not list the last two. */
+  /** The server does not list the last two, and only a superuser could give those of the log. */
   private static final String SETTINGS =
       """
       SELECT name, current_setting(name) FROM (
         SELECT name FROM pg_settings
         WHERE source IN ('client', 'session') AND NOT starts_with(name, 'transaction_')
         UNION VALUES ('role'), ('pmesh.guard')) chosen
-      WHERE current_setting(name, true) IS NOT NULL""";
+      WHERE current_setting(name, true) IS NOT NULL AND name NOT IN (SELECT name FROM (%s) logs)"""
+          .formatted(GuardRole.QUIET_LOG);
 
   /** As a guard's connections to the primary are. */
   public static Login guarded(Database database) throws SQLException {
