@@ -91,6 +91,21 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.note_watcher(target regclass) RETURNS void LANGUAGE sql AS $$
   UPDATE pmesh.tables SET watcher = pmesh.watcher_of(rel) WHERE rel = target AND watcher <> pmesh.watcher_of(rel) $$;
 
+-- While a table's triggers are off, its declarations will cover whatever is written there. So row security
+-- keeps out an operator who presents none of them.
+CREATE OR REPLACE FUNCTION pmesh.require_declared(part regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT pmesh.was_switched_off(pmesh.root(part)) THEN
+    RETURN;
+  ELSIF NOT (SELECT bool_or(d.id IS NOT DISTINCT FROM current_setting('pmesh.declaration', true))
+    FROM pmesh.declarations d JOIN pmesh.tables t ON t.id = tbl
+    WHERE rel = pmesh.root(part) AND kind <> 'correction' AND pmesh.is_connected(pid)) THEN
+    RAISE insufficient_privilege USING
+      MESSAGE = format('the triggers of %s are off while another session has a declared label for it', part),
+      HINT = 'Wait for that to end, or run this program with ''pmesh sql write''.';
+  END IF;
+END $$;
+
 -- Any row of a table whose triggers were off may have been written. Its high-water label has all that was declared for
 -- it. With no declaration nothing tells what was read, so its columns wait for a vouch.
 CREATE OR REPLACE FUNCTION pmesh.cover_unwatched(target regclass) RETURNS void LANGUAGE plpgsql AS $$

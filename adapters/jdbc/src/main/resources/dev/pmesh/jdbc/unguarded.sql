@@ -31,6 +31,9 @@ BEGIN
   IF admitted AND current_setting('pmesh.guard', true) IN ('on', 'wide', 'untraced') THEN
     RETURN true;
   ELSIF owns AND (current_setting('pmesh.operator', true) = 'on' OR current_setting('pmesh.declaration', true) <> '') THEN
+    IF current_setting('transaction_read_only') = 'off' THEN
+      PERFORM pmesh.require_declared(rel);
+    END IF;
     RETURN pmesh.dumps_whole(rel);
   END IF;
   -- Such a role comes here only through another's view.

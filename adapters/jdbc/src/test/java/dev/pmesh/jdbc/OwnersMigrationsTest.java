@@ -95,6 +95,22 @@ class OwnersMigrationsTest extends OnOwnDatabase {
     assertThat(site.ask("ads", "SELECT x FROM notes").rows()).containsExactly("a");
   }
 
+  @Test
+  void alsoWhileTheTriggersAreOff() throws SQLException {
+    try (Connection operator = site.operator()) {
+      Loader loader = new Loader(operator, site.mesh.enforcer("app"));
+      loader.declare(Map.of("members", Label.PUBLIC));
+      Site.run(operator, "ALTER TABLE members DISABLE TRIGGER USER");
+      assertFails(
+          "42501", () -> unguarded("SET pmesh.operator = on; UPDATE members SET city = faith"));
+      Site.run(operator, "UPDATE members SET city = upper(city)");
+      Site.run(operator, "ALTER TABLE members ENABLE TRIGGER USER");
+      loader.end();
+    }
+    assertThat(site.ask("ads", "SELECT city FROM members WHERE id = 1").rows())
+        .containsExactly("OSLO");
+  }
+
   private void inToolsTransaction(String declaration, String migration) throws SQLException {
     OperatorSessions sessions = new OperatorSessions(site.plain(Role.OPERATOR, "ops"));
     sessions.writeUnder(declaration);
