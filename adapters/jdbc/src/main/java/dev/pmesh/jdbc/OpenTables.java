@@ -104,6 +104,13 @@ final class OpenTables {
     noteClosed(registry, schema.database(), open);
   }
 
+  /** Tells restored roots of the tables that are open, so that their fences judge those again. */
+  void noteAll(Registry registry) throws SQLException {
+    for (Entry table : entries(TABLES + " WHERE open")) {
+      note(table, registry);
+    }
+  }
+
   /** Takes back the notes of a database's tables, except those under some keys. */
   static void noteClosed(Registry registry, String database, Set<String> open) throws SQLException {
     for (String key : registry.labels(OpenTable.prefixOf(database)).keySet()) {

@@ -24,6 +24,15 @@ import java.util.function.Supplier;
  * after the control plane was restored. What a known restore put on rows stays.
  */
 public final class Vouching {
+  /** The commits that hold tables' labels, and wait for a standby that is away. */
+  private static final String END_WAITS =
+      """
+      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE datname = current_database() AND wait_event = 'SyncRep'
+        AND pid IN (SELECT pid FROM pg_locks
+          WHERE relation IN ('pmesh.tables'::regclass, 'pmesh.meanings'::regclass) AND mode = 'RowExclusiveLock')
+        AND (query_start < now() - interval '5 s' OR NOT EXISTS (SELECT FROM pg_stat_replication))""";
+
   private Vouching() {}
 
   /** Whether a guard has found that the database crashed with no witness. */
@@ -110,7 +119,8 @@ public final class Vouching {
       boolean rolledBack)
       throws SQLException {
     Access access = Access.on(operator);
-    String database = Installation.read(access).name();
+    Installation found = Installation.read(access);
+    String database = found.name();
     new HighWater(control, database).requireMeanings(access);
     audit.accept(
         decision(
@@ -120,7 +130,14 @@ public final class Vouching {
                 ? "stated that the database may have been rolled back"
                 : "vouched that the database was not rolled back",
             control.policy().get()));
-    new RestoreToken(control, database).vouch(access, rolledBack);
+    if (rolledBack) {
+      access.run(END_WAITS);
+    }
+    RestoreToken token = new RestoreToken(control, database);
+    if (token.standing(access) == Standing.FORGOTTEN) {
+      new OpenTables(operator, found, control.policy().get()).noteAll(control.registry());
+    }
+    token.vouch(access, rolledBack);
   }
 
   private static AuditEvent decision(String who, String database, String what, Policy policy) {

@@ -41,6 +41,35 @@ BEGIN
   END IF;
 END $$;
 
+-- Has that done at the commit. It locks the table's labels, which guards may need during a long load.
+-- This stays empty. An insert only queues its trigger.
+CREATE TABLE IF NOT EXISTS pmesh.homecomings (tbl int);
+ALTER TABLE pmesh.homecomings REPLICA IDENTITY FULL;
+
+CREATE OR REPLACE FUNCTION pmesh.on_homecoming() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pmesh.take_back(rel) FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE id = NEW.tbl;
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pmesh.homecomings'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER homecoming AFTER INSERT ON pmesh.homecomings INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION pmesh.on_homecoming();
+  END IF;
+END $$;
+ALTER TABLE pmesh.homecomings ENABLE ALWAYS TRIGGER homecoming;
+
+CREATE OR REPLACE FUNCTION pmesh.take_back_at_commit(table_id int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  place tid;
+BEGIN
+  INSERT INTO pmesh.homecomings VALUES (table_id) RETURNING ctid INTO place;
+  DELETE FROM pmesh.homecomings WHERE ctid = place;
+END $$;
+
 CREATE INDEX IF NOT EXISTS tables_open ON pmesh.tables (id) WHERE open;
 
 -- All that guards have written where this client can read it with no guard, and so may be in whatever
@@ -121,7 +150,7 @@ BEGIN
       PERFORM pmesh.remember(names, columns, high_water) FROM pmesh.tables WHERE id = own.id AND NOT open;
     ELSIF current_setting(returned, true) = 'on' THEN
       INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
-      PERFORM pmesh.take_back(target), set_config(returned, '', true);
+      PERFORM pmesh.take_back_at_commit(own.id), set_config(returned, '', true);
     END IF;
     RETURN NULL;
   ELSIF own.kind = 'write' AND op = 'INSERT' THEN

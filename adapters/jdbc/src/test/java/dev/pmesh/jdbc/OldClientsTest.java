@@ -3,6 +3,8 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.link.OpenTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,23 @@ class OldClientsTest extends OnOwnDatabase {
 
     asSuperuser(database + " RESET ALL");
     assertThat(site.write(write, "religion").rows()).containsExactly("1");
+  }
+
+  @Test
+  void aVouchTellsRestoredRootsOfAnOpenTable() throws SQLException {
+    site.mesh.backUpControl();
+    site.mesh.apply(opening("members", Site.POLICY));
+    enrol();
+    site.write("INSERT INTO notes (id) VALUES (1)", "religion");
+    site.mesh.restoreControl(Site.POLICY);
+    String prefix = OpenTable.prefixOf(site.database);
+    assertThat(site.mesh.registry().labels(prefix)).isEmpty();
+
+    site.vouch();
+    assertThat(site.mesh.registry().labels(prefix)).containsOnlyKeys(prefix + "members");
+    OpenTable noted =
+        OpenTable.decode(site.mesh.registry().get(prefix + "members").orElseThrow()).orElseThrow();
+    assertThat(noted.objection(site.mesh.policy(), Label.PUBLIC)).isPresent();
   }
 
   @Test

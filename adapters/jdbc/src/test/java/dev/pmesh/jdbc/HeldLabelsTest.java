@@ -1,25 +1,19 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.policy.Label;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/**
- * Open bugs in which one transaction holds a table's row of {@code pmesh.tables} against another.
- */
-class OpenWaitsTest {
+/** No transaction holds a table's row of {@code pmesh.tables} against another for long. */
+class HeldLabelsTest {
   private static final String WAITING = " FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 
   @Test
@@ -27,21 +21,14 @@ class OpenWaitsTest {
     String insert = "INSERT INTO notes (id) VALUES (2)";
     try (Server server = Server.single();
         Site site = new Site(server)) {
-      // The load locks that row because the table has a tombstone.
+      // The load raises the table's floor, because that has a tombstone.
       site.write("INSERT INTO notes (id) VALUES (1)", "location");
       site.write("DELETE FROM notes WHERE id = 1", "location");
-      SQLException failure;
-      try (Connection load = site.lock("INSERT INTO notes (id, pmesh_label) VALUES (900, '-')");
-          Scope zone = site.enter("app", "religion");
-          Statement statement = site.connection("app").createStatement()) {
-        statement.setQueryTimeout(2);
-        failure = catchThrowableOfType(SQLException.class, () -> statement.execute(insert));
-        load.rollback();
+      try (Connection load = site.lock("INSERT INTO notes (id, pmesh_label) VALUES (900, '-')")) {
+        site.write(insert, "religion");
+        load.commit();
       }
-      ExpectedFailure.of(
-          "raise-waits-for-operators-load", () -> assertThat((Throwable) failure).isNull());
-      assertThat(failure.getSQLState()).isEqualTo("57014");
-      site.write(insert, "religion");
+      assertThat(site.labelOf("notes", 900)).containsExactly("location");
       assertThat(site.labelOf("notes", 2)).contains("religion");
     }
   }
@@ -69,15 +56,6 @@ class OpenWaitsTest {
         var unused = site.inBackground(() -> Site.run(orphan, raise, key, StoredLabel.text(label)));
         Site.patiently().until(() -> !site.admin("SELECT 1" + WAITING).isEmpty());
 
-        Site.run(operator, "SET lock_timeout = 200");
-        SQLException failure =
-            catchThrowableOfType(SQLException.class, () -> admitLoss(site, operator));
-        site.admin("SELECT pg_terminate_backend(pid)" + WAITING);
-        ExpectedFailure.of(
-            "vouch-blocked-by-waiting-write", () -> assertThat((Throwable) failure).isNull());
-        assertThat(failure.getSQLState()).isIn("55P03", "57014");
-
-        Site.run(operator, "RESET lock_timeout");
         admitLoss(site, operator);
         List<String> floor = site.admin("SELECT floor FROM pmesh.tables WHERE key = '" + key + "'");
         assertThat(StoredLabel.parse(floor.get(0)).label()).isEqualTo(label);
