@@ -43,7 +43,7 @@ public final class Unenrolment {
    *
    * @param operator an operator's connection in auto-commit mode
    * @param audit makes a record durable, or throws
-   * @return the tables that were enrolled
+   * @return the tables that were enrolled. If the database is not, nothing is audited
    * @throws SQLException with nothing changed, unless the policy lets each table's label go to the
    *     sink {@code unguarded:DATABASE.TABLE}
    */
@@ -51,9 +51,10 @@ public final class Unenrolment {
       Connection operator, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     Access access = Access.on(operator);
-    if (Installation.exists(access)) {
-      Scripts.repair(operator);
+    if (!Installation.exists(access)) {
+      return List.of();
     }
+    Scripts.repair(operator);
     Installation found = Installation.read(access);
     for (String stray : access.run(STRAYS)) {
       throw new SQLException(

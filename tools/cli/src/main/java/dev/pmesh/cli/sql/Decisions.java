@@ -92,6 +92,10 @@ final class Decisions implements AutoCloseable {
     return policy.choices().hasErasures();
   }
 
+  boolean hasRecorded() {
+    return !recorded.isEmpty();
+  }
+
   String firstId() {
     return recorded.get(0).toString();
   }

@@ -48,6 +48,10 @@ public final class UnenrolCommand implements Subcommand {
       List<String> tables =
           Unenrolment.unenrol(
               operator, admin.registry(), admin.policy(), admin.who(), admin::record);
+      if (!admin.hasRecorded()) {
+        output.result(Map.of("unenrolled", tables), "The database is not enrolled: nothing to do");
+        return OK;
+      }
       output.result(
           Map.of("unenrolled", tables, "auditId", admin.firstId()),
           "Tables unenrolled: " + tables.size() + " (audit id " + admin.firstId() + ")");

@@ -73,7 +73,7 @@ class OwnersCommandsTest {
 
       assertThat(pmesh(0, "sql", "unenrol", url)).contains("Tables unenrolled: 1");
       assertThat(pmesh(0, "audit", "--json")).contains("unenrolled the database");
-      assertThat(pmesh(1, "sql", "unenrol", url)).contains("is not enrolled");
+      assertThat(pmesh(0, "sql", "unenrol", url)).contains("is not enrolled");
       assertThat(pmesh(1, "sql", "enrol", "shop", url, "--table", "nots"))
           .contains("no table nots");
       assertThat(pmesh(0, "sql", "enrol", "shop", url, "--table", "notes")).contains("shop: 1");
