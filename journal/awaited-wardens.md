@@ -10,7 +10,7 @@
 | **Wait for most wardens of each cell** | Chosen. The model holds in 1,107 states |
 
 The founding's seed lists the awaited wardens in the directory, so that a root which restarts meanwhile waits too. Each commits the position on its disk, which suspends the roots or strikes it off.
-`policy apply --resume` excuses a cell that is gone. Nothing is known to be lost then, so no database needs a vouch. No later start waits for that cell until most of its wardens have called again.
+`policy apply --resume --without-audit` excuses a cell that is gone, and [makes up for a rollback](bugs/resume-skips-recovery.md) that it might have shown. No database needs a vouch. No later start waits for that cell until most of its wardens have called again.
 
 Three cases wait for nobody, since there is nothing to learn:
 
@@ -20,4 +20,4 @@ Three cases wait for nobody, since there is nothing to learn:
 
 **Cost.** After a power cut, leases wait for two wardens of every cell, and for an admin if a cell is gone.
 
-**Left.** A change that no majority of any cell saw, or whose witnesses all went back too, is noticed only when a store or an enforcer that has it calls. The simulation has no cells in its directory, so only the model and real processes test this.
+**Left.** A change that no majority of any cell saw, or whose witnesses all went back too, is noticed only when a store or an enforcer that has it calls.

@@ -1,5 +1,6 @@
 package dev.pmesh.audit;
 
+import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Identity;
@@ -18,6 +19,7 @@ import java.util.Set;
 /** Who may call what. Control nodes read on behalf of an auditor who uses the console. */
 final class Access implements ServerInterceptor {
   static final Context.Key<Identity> CALLER = Context.key("caller");
+  static final Context.Key<Boolean> AS_IT_IS = Context.keyWithDefault("as it is", false);
 
   private record Rule(String action, Set<Role> roles) {
     Status judge(Identity caller) {
@@ -72,6 +74,9 @@ final class Access implements ServerInterceptor {
       call.close(verdict, new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);
+    Context context =
+        Context.current()
+            .withValues(CALLER, caller, AS_IT_IS, headers.containsKey(AuditReader.AS_IT_IS));
+    return Contexts.interceptCall(context, call, headers, next);
   }
 }

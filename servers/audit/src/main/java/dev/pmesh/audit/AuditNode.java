@@ -142,6 +142,11 @@ public final class AuditNode implements AutoCloseable {
         Duration.ofNanos(repair.lagNanos(System.nanoTime())));
   }
 
+  /** Whether it has caught up with its cell far enough to answer queries. */
+  public boolean canAnswer() {
+    return repair.canAnswer();
+  }
+
   /** Whether it has been through all that the retiring wardens have, at least once. */
   public boolean hasInherited() {
     return repair.hasInherited();

@@ -117,7 +117,7 @@ final class AuditService extends AuditGrpc.AuditImplBase {
   }
 
   private void requireCaughtUp() {
-    if (!repair.canAnswer()) {
+    if (!repair.canAnswer() && !Access.AS_IT_IS.get()) {
       throw Status.UNAVAILABLE.withDescription("catching up with its cell").asRuntimeException();
     }
   }

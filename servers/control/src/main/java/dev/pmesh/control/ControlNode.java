@@ -77,7 +77,9 @@ public final class ControlNode implements Closeable {
       handover = null;
     } else {
       warden =
-          parts.register(new WardenNode(cell, config, credentials, channels, revocations.all()));
+          parts.register(
+              new WardenNode(
+                  cell, config, credentials, channels, revocations.all(), this::auditAnswers));
       handover = new AuditHandover(cell, warden::directory, config.dir());
     }
   }
@@ -199,6 +201,11 @@ public final class ControlNode implements Closeable {
     var unused =
         thread.scheduleWithFixedDelay(
             Chores.lasting("Saving the revocations", keep), 1, 1, TimeUnit.SECONDS);
+  }
+
+  private boolean auditAnswers() {
+    AuditNode opened = audit;
+    return opened != null && opened.canAnswer();
   }
 
   private void closeAudit() {

@@ -11,16 +11,15 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Label;
-import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.CellRetirement;
 import dev.pmesh.protocol.tls.Role;
-import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.RootState;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happened between a backup and its restore, and is only in the audit. */
 class LostSpanTest extends Restores {
@@ -35,12 +34,17 @@ class LostSpanTest extends Restores {
         other: {kind: sink, purposes: [ads]}
       """;
 
-  @Test
-  void aPeerKeepsWhatOnlyALostVersionLetItHave() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerKeepsWhatOnlyALostVersionLetItHave(boolean cellIsLate) throws Exception {
     String tight = POLICY.formatted("matchmaking");
     String loose = POLICY.formatted("matchmaking, ads");
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(tight);
+      List<String> late = cellIsLate ? plane.addCell("extra") : List.of();
+      if (cellIsLate) {
+        new CellRetirement(plane.admin, "cell0", "extra").run(step -> {});
+      }
       List<String> restore = backUp(plane);
       plane.client(Role.OWNER, "privacy").approve(loose);
       plane.admin.apply(loose);
@@ -58,9 +62,16 @@ class LostSpanTest extends Restores {
       awaitCounts(plane);
       app.close();
 
-      restoreRoots(plane, restore);
-      awaitCounts(plane);
-      resume(plane, tight);
+      late.forEach(warden -> plane.node(warden).kill());
+      loseRootsAndRestore(plane, restore);
+      if (cellIsLate) {
+        resumeWithoutAudit(plane, tight);
+        late.forEach(plane::start);
+        awaitAllCellsRead(plane);
+      } else {
+        awaitCounts(plane);
+        resume(plane, tight);
+      }
       Gate reader = plane.enforcer("app").gate();
       await()
           .atMost(Plane.LONG)
@@ -89,11 +100,10 @@ class LostSpanTest extends Restores {
       old.setBackedUpMillis(1).getHistoryBuilder(0).getInfoBuilder().setCommittedMillis(1);
       StateFile.write(backup, old.build());
 
-      restoreRoots(plane, restore);
+      loseRootsAndRestore(plane, restore);
       assertThatThrownBy(() -> resume(plane, Policies.CONSENTING))
           .hasMessageContaining("past the audit's retention");
-      var request = CommitRequest.newBuilder().setChange(AdminClient.change(Policies.CONSENTING));
-      plane.admin.apply(request.setResume(true).setWithoutAudit(true).build(), step -> {});
+      resumeWithoutAudit(plane, Policies.CONSENTING);
       assertThat(plane.admin.status().getSuspended()).isFalse();
     }
   }
@@ -108,17 +118,12 @@ class LostSpanTest extends Restores {
       plane.admin.consent().apply(List.of(Choice.withdraw(Policies.MEMBER, "ads")));
       extra.forEach(warden -> plane.node(warden).kill());
 
-      restoreRoots(plane, restore);
-      var request = CommitRequest.newBuilder().setChange(AdminClient.change(Policies.CONSENTING));
-      plane.admin.apply(request.setResume(true).setWithoutAudit(true).build(), step -> {});
+      loseRootsAndRestore(plane, restore);
+      resumeWithoutAudit(plane, Policies.CONSENTING);
       assertThat(plane.admin.directory().getAbsentWardensList()).isEqualTo(extra);
 
       extra.forEach(plane::start);
-      await()
-          .atMost(Plane.LONG)
-          .until(
-              plane.admin::directory,
-              now -> now.getAbsentWardensCount() + now.getUnreadCellsCount() == 0);
+      awaitAllCellsRead(plane);
       plane.admin.apply(Policies.CONSENTING);
       Enforcer gateway = plane.enforcer("gateway");
       assertThat(Policies.verdict(gateway, "ranker")).isEqualTo(Policies.Outcome.ALLOWED);
@@ -126,12 +131,12 @@ class LostSpanTest extends Restores {
     }
   }
 
-  private static void restoreRoots(Plane plane, List<String> restore) throws IOException {
-    plane.roots.forEach(root -> plane.node(root).kill());
-    for (String root : plane.roots) {
-      Plane.wipe(plane.folder(root).resolve("root"));
-    }
-    startFrom(plane, restore);
+  private static void awaitAllCellsRead(Plane plane) {
+    await()
+        .atMost(Plane.LONG)
+        .until(
+            plane.admin::directory,
+            now -> now.getAbsentWardensCount() + now.getUnreadCellsCount() == 0);
   }
 
   private static void awaitCounts(Plane plane) {

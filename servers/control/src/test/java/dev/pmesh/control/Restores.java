@@ -41,6 +41,19 @@ abstract class Restores {
     return resume(plane, TIGHT);
   }
 
+  static void resumeWithoutAudit(Plane plane, String policy) {
+    var resume = CommitRequest.newBuilder().setChange(AdminClient.change(policy)).setResume(true);
+    plane.admin.apply(resume.setWithoutAudit(true).build(), step -> {});
+  }
+
+  static void loseRootsAndRestore(Plane plane, List<String> restore) throws IOException {
+    plane.roots.forEach(root -> plane.node(root).kill());
+    for (String root : plane.roots) {
+      Plane.wipe(plane.folder(root).resolve("root"));
+    }
+    startFrom(plane, restore);
+  }
+
   static long resume(Plane plane, String policy) {
     var resume = CommitRequest.newBuilder().setChange(AdminClient.change(policy)).setResume(true);
     return plane.admin.apply(resume.build(), step -> {}).getVersion();

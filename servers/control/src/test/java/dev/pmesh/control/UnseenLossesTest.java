@@ -57,7 +57,7 @@ class UnseenLossesTest extends Restores {
       extra.subList(0, 2).forEach(warden -> plane.node(warden).kill());
       powerCut(plane);
       assertGrantsNothing(plane, extra);
-      resume(plane);
+      resumeWithoutAudit(plane, Policies.TIGHT);
       assertThat(plane.admin.directory().getRestored()).isZero();
       plane.roots.forEach(root -> plane.node(root).kill());
       startFrom(plane, List.of());

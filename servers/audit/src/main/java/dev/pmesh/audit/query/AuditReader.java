@@ -21,6 +21,7 @@ import dev.pmesh.protocol.audit.wire.LastReportsRequest;
 import dev.pmesh.protocol.audit.wire.RecordsReply;
 import dev.pmesh.protocol.audit.wire.Run;
 import dev.pmesh.protocol.tls.Credentials;
+import io.grpc.Metadata;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -38,6 +39,10 @@ import java.util.function.Supplier;
  * and UNAVAILABLE if no warden at all answers.
  */
 public final class AuditReader implements AutoCloseable {
+  /** With this header, a warden answers before it has caught up. */
+  public static final Metadata.Key<String> AS_IT_IS =
+      Metadata.Key.of("pmesh-as-it-is", Metadata.ASCII_STRING_MARSHALLER);
+
   private static final int CALL_SECONDS = 10;
 
   private final Wardens wardens;
@@ -76,13 +81,24 @@ public final class AuditReader implements AutoCloseable {
    * cell.
    */
   public void spareSilent(Duration patience) {
-    wardens.spareThoseWhoFail(
-        warden -> {
-          var unused =
-              warden
-                  .withDeadlineAfter(patience)
-                  .lastReports(LastReportsRequest.newBuilder().addOf(0).build());
-        });
+    wardens.spareThoseWhoFail(probe(patience));
+  }
+
+  /**
+   * From now on these wardens answer though they have not caught up with their cell, or are left
+   * out if they are silent now. So no answer says anything of their cells' completeness.
+   */
+  public void takeAsTheyAre(List<String> behind) {
+    wardens.takeAsTheyAre(behind, probe(Duration.ofSeconds(CALL_SECONDS / 2)));
+  }
+
+  private static Consumer<AuditBlockingStub> probe(Duration patience) {
+    return warden -> {
+      var unused =
+          warden
+              .withDeadlineAfter(patience)
+              .lastReports(LastReportsRequest.newBuilder().addOf(0).build());
+    };
   }
 
   /** The first page of a search. */

@@ -7,8 +7,10 @@ import dev.pmesh.protocol.audit.WardenChannels;
 import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.audit.wire.AuditGrpc.AuditBlockingStub;
 import dev.pmesh.protocol.tls.Credentials;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +32,7 @@ final class Wardens implements AutoCloseable {
   private final WardenChannels channels;
   private final Supplier<KnownCells> cells;
   private volatile Completeness spared = Completeness.FULL;
+  private volatile List<String> behind = List.of();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-audit-ask-%d").build());
@@ -58,6 +61,20 @@ final class Wardens implements AutoCloseable {
     if (answer.hasAllOf(known().cells())) {
       spared = answer;
     }
+  }
+
+  /** Asks no more of those among them who fail this question. */
+  void takeAsTheyAre(List<String> names, Consumer<AuditBlockingStub> question) {
+    behind = names;
+    Map<String, String> unreached = new ConcurrentHashMap<>();
+    CompletableFuture.allOf(
+            known().cells().stream()
+                .flatMap(cell -> cell.wardens().stream())
+                .filter(warden -> names.contains(warden.name()))
+                .map(w -> CompletableFuture.runAsync(() -> askOne(w, question, unreached), threads))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+    spared = spared.and(new Completeness(unreached));
   }
 
   KnownCells known() {
@@ -98,7 +115,13 @@ final class Wardens implements AutoCloseable {
   private void askOne(
       Member warden, Consumer<AuditBlockingStub> question, Map<String, String> unreached) {
     try {
-      question.accept(AuditGrpc.newBlockingStub(channels.to(warden)));
+      AuditBlockingStub stub = AuditGrpc.newBlockingStub(channels.to(warden));
+      if (behind.contains(warden.name())) {
+        Metadata headers = new Metadata();
+        headers.put(AuditReader.AS_IT_IS, "yes");
+        stub = stub.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+      }
+      question.accept(stub);
     } catch (StatusRuntimeException e) {
       Status status = e.getStatus();
       String cause =

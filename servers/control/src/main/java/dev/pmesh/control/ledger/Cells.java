@@ -111,10 +111,8 @@ final class Cells {
             .clearAbsentWardens()
             .addAllAbsentWardens(absent);
     for (CellEntry cell : directory.getCellsList()) {
-      // It may have members' choices that the resume could not read.
-      if (directory.getRestored() != 0
-          && isAmong(cell, directory.getAbsentWardensList())
-          && !isAmong(cell, absent)) {
+      // It may have members' choices and counts that the resume could not read.
+      if (isAmong(cell, directory.getAbsentWardensList()) && !isAmong(cell, absent)) {
         next.addUnreadCells(cell.getName());
       }
     }

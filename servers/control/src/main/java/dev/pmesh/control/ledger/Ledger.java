@@ -20,6 +20,7 @@ import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NewVersion;
+import dev.pmesh.protocol.wire.NewVersionOrBuilder;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.Position;
@@ -96,6 +97,7 @@ public final class Ledger {
   }
 
   private final long epoch;
+  private final boolean mayFollowAnother;
   private final Records records;
   private final Reserves reserves;
   private final Ballots ballots;
@@ -114,6 +116,7 @@ public final class Ledger {
   public Ledger(RootState state) {
     requireFormat(state.getFormat());
     epoch = state.getEpoch();
+    mayFollowAnother = state.getMayFollowAnother();
     records = new Records(state);
     reserves = new Reserves(state);
     history = new History(state.getHistoryList());
@@ -174,6 +177,11 @@ public final class Ledger {
   /** Rejects a policy that needs choices which these roots may have lost. */
   public synchronized void requireChoicesFor(Policy next) {
     ballots.requireChoicesFor(next);
+  }
+
+  /** Whether this would be a first policy, and peers may hold what an earlier mesh sent them. */
+  public boolean doubtsPeers(NewVersionOrBuilder version) {
+    return mayFollowAnother && version.getReplaces() == 0 && !version.getFirst();
   }
 
   /** The newest editions that this root had applied so long ago. */
@@ -325,11 +333,20 @@ public final class Ledger {
     return Instant.ofEpochMilli(Math.max(backedUpMillis, committed));
   }
 
+  /** The same for a cell that is read late, and may have been away at any resume so far. */
+  public synchronized Instant wholeBeforeResumes() {
+    return history.versions().stream()
+        .takeWhile(version -> !version.getResume() || version.getReplaces() == 0)
+        .map(version -> Instant.ofEpochMilli(version.getInfo().getCommittedMillis()))
+        .reduce(Instant.EPOCH, (older, newer) -> newer);
+  }
+
   public synchronized RootState save() {
     RootState.Builder state =
         RootState.newBuilder()
             .setFormat(FORMAT)
             .setEpoch(epoch)
+            .setMayFollowAnother(mayFollowAnother)
             .setLineage(view.lineage)
             .setDirectory(view.directory)
             .setRosterIndex(rosterIndex)
@@ -369,7 +386,7 @@ public final class Ledger {
       switch (command.getKindCase()) {
         case REVOKE -> revoke(command.getRevoke().getAdded(), command.getCaller());
         case VERSION -> {
-          outcome.setCommit(commit(command.getVersion()));
+          outcome.setCommit(commit(command));
           takeSealKey(command.getSealKey());
         }
         case APPROVAL -> approve(command.getApproval());
@@ -388,7 +405,10 @@ public final class Ledger {
             publish(
                 view.directory.toBuilder().setRollCall(view.directory.getRevision() + 1).build());
         case FILING -> outcome.getRegistryBuilder().setReceipt(file(command.getFiling()));
-        case CHOICES -> outcome.mergeFrom(choose(command.getChoices()));
+        case CHOICES -> {
+          outcome.mergeFrom(choose(command.getChoices()));
+          raiseLate(command.getPeerMarksMap());
+        }
         case TICK -> reserves.age(command.getTick());
         case ANNOUNCE -> outcome.getRegistryBuilder().setAnnouncement(announce());
         case OUTLASTED -> forgetLongerTerms(command.getOutlasted());
@@ -404,7 +424,8 @@ public final class Ledger {
     return outcome.build();
   }
 
-  private CommitReply commit(NewVersion version) {
+  private CommitReply commit(Command command) {
+    NewVersion version = command.getVersion();
     requireCurrent(version.getReplaces(), view.policy);
     if (view.suspended && !version.getResume()) {
       throw Seeds.suspended();
@@ -418,16 +439,23 @@ public final class Ledger {
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
     long edition = ballots.publish(next, view.stretches().getLost());
     if (version.getResume()) {
-      Cells.excuse(
-          directory,
-          view.suspended ? version.getAbsentWardensList() : view.directory.getAwaitedWardensList());
+      Cells.excuse(directory, version.getAbsentWardensList());
     }
+    if (version.getResume() && view.isInDoubt()) {
+      records.assumeSent(view.policy);
+      records.assumeSent(next);
+      if (!view.suspended) {
+        // These might have shown a rollback.
+        Cells.excuse(directory, view.directory.getAwaitedWardensList());
+        forgetReserves(command.getLongestTermMillis());
+      }
+    } else if (doubtsPeers(version)) {
+      records.assumeSent(next);
+    }
+    records.raise(version.getPeerMarksMap());
     if (view.suspended) {
       directory.getStretchesBuilder().setResumed(edition);
       records.doubtAll();
-      records.assumeSent(view.policy);
-      records.assumeSent(next);
-      records.raise(version.getPeerMarksMap());
       backedUpMillis = 0;
       Memory.noteResume(directory, next);
     }
@@ -530,9 +558,7 @@ public final class Ledger {
       long revision = millis == 0 ? Seeds.pastAllLost(next) : Math.max(next, millis);
       Seeds.revise(directory.setRestored(revision), revision);
       branch += millis + 1;
-      if (directory.getReserveMillis() > 0) {
-        reserves.assumeForgotten(Math.max(directory.getReserveMillis(), lostTerm));
-      }
+      forgetReserves(lostTerm);
       view =
           new View(
               view.lineage,
@@ -540,6 +566,20 @@ public final class Ledger {
               directory.build(),
               Math.max(view.longestTermMillis, lostTerm),
               true);
+    }
+  }
+
+  /** Has fences wait out the reserves that lost commits may have given. */
+  private void forgetReserves(long lostTermMillis) {
+    if (view.directory.getReserveMillis() > 0) {
+      reserves.assumeForgotten(Math.max(view.directory.getReserveMillis(), lostTermMillis));
+    }
+  }
+
+  private void raiseLate(Map<String, ByteString> peerMarks) {
+    if (!peerMarks.isEmpty()) {
+      records.raise(peerMarks);
+      records.tellReaders("announcement " + announce());
     }
   }
 

@@ -57,7 +57,12 @@ final class Records {
   void assumeSent(Policy policy) {
     raiseAll(PeerMarks.atMost(policy));
     raiseAll(PeerMarks.lostRuns(policy));
-    store(values, PeerMarks.CHANGE, ByteString.copyFromUtf8(policy.toString()));
+    tellReaders(policy.toString());
+  }
+
+  /** Has readers of the peers' marks load them again. The word must be a new one. */
+  void tellReaders(String word) {
+    store(values, PeerMarks.CHANGE, ByteString.copyFromUtf8(word));
   }
 
   /** Gives the peers that begin to remember their first marks. */

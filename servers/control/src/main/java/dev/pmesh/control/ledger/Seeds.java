@@ -36,7 +36,7 @@ public final class Seeds {
       directory.setRestored(revision);
     }
     if (anew && !founding.getFirstUse()) {
-      seed.getConsentBuilder().setMaybeLost(true);
+      seed.setMayFollowAnother(true).getConsentBuilder().setMaybeLost(true);
     }
     if (founding.getLossy() && !(anew && founding.getFirstUse())) {
       seed.setLongestTermMillis(Math.max(seed.getLongestTermMillis(), longestTerm.toMillis()));

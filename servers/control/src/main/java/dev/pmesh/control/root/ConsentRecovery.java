@@ -15,17 +15,20 @@ import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.StampedChoice;
 import io.grpc.Context;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives roots that went back in time the members' choices that they lost, from the audit. */
 final class ConsentRecovery {
 
   private final Consensus consensus;
   private final Credentials credentials;
-  private long doneAfter = -1;
+  private @Nullable Occasion done;
   private int found;
-  private List<Cell> doneWith = List.of();
+
+  private record Occasion(long restored, long stretch, List<Cell> present) {}
 
   ConsentRecovery(Consensus consensus, Credentials credentials) {
     this.consensus = consensus;
@@ -33,33 +36,42 @@ final class ConsentRecovery {
   }
 
   /**
-   * Call it before a policy is committed. It is due at a resume, or else once a policy uses consent
-   * again. Gives notes for the admin.
+   * Call it before a resume is committed. Gives notes for the admin.
    *
-   * @param absent wardens whose cells are read when they return
-   * @throws IOException if part of the audit does not answer
+   * @param absent wardens whose cells give what they can now, and are read again when they return
+   * @throws IOException if another cell does not answer
    */
-  synchronized List<String> recover(Ledger ledger, Policy next, List<String> absent)
+  synchronized List<String> atResume(Ledger ledger, Policy next, List<String> absent)
       throws IOException {
-    boolean used = ledger.inForce().consent().isUsed();
-    boolean wanted = !next.rules().consent().names().isEmpty();
-    if (!(ledger.view().suspended()
-        ? (used || wanted)
-        : (wanted && !used && ledger.history().hasHoles()))) {
-      return List.of();
-    }
-    List<Cell> cells =
-        present(
-            ledger.view().directory(),
-            ledger.view().suspended() ? absent : ledger.view().directory().getAbsentWardensList());
-    long restored = ledger.view().directory().getRestored();
-    if (doneAfter != restored || !doneWith.equals(cells)) {
+    return ledger.inForce().consent().isUsed() || usesConsent(next)
+        ? recover(ledger, absent)
+        : List.of();
+  }
+
+  /** The same for any other change. It is due once a policy uses consent again after a resume. */
+  synchronized List<String> atChange(Ledger ledger, Policy next) throws IOException {
+    return usesConsent(next) && !ledger.inForce().consent().isUsed() && ledger.history().hasHoles()
+        ? recover(ledger, ledger.view().directory().getAbsentWardensList())
+        : List.of();
+  }
+
+  private static boolean usesConsent(Policy policy) {
+    return !policy.rules().consent().names().isEmpty();
+  }
+
+  private List<String> recover(Ledger ledger, List<String> absent) throws IOException {
+    Directory directory = ledger.view().directory();
+    Occasion now =
+        new Occasion(
+            directory.getRestored(),
+            directory.getStretches().getCurrent(),
+            present(directory, absent));
+    if (!now.equals(done)) {
       // It may outlast the call, whose next attempt then finds it done.
       Context callers = Context.ROOT.attach();
       try {
-        found = replay(ledger, cells);
-        doneWith = cells;
-        doneAfter = restored;
+        found = replay(ledger, absent);
+        done = now;
       } finally {
         Context.ROOT.detach(callers);
       }
@@ -67,14 +79,24 @@ final class ConsentRecovery {
     return List.of("Members' choices taken again from the audit: " + found);
   }
 
-  /** Recovers the choices in cells that have turned up only after the resume. */
+  /** Recovers the choices and the peers' marks in cells that have turned up after the resume. */
   synchronized void readLateCells(Ledger ledger) throws IOException {
     Directory directory = ledger.view().directory();
-    if (directory.getUnreadCellsCount() > 0) {
+    List<String> unread = directory.getUnreadCellsList();
+    if (!unread.isEmpty()) {
       if (ledger.inForce().consent().isUsed()) {
-        replay(ledger, present(directory, directory.getAbsentWardensList()));
+        replay(ledger, directory.getAbsentWardensList());
       }
-      commit(ChoiceBatch.newBuilder().addAllReadCells(directory.getUnreadCellsList()));
+      List<Cell> late =
+          present(directory, directory.getAbsentWardensList()).stream()
+              .filter(cell -> unread.contains(cell.name()))
+              .toList();
+      consensus.write(
+          Ledger.command()
+              .setChoices(ChoiceBatch.newBuilder().setRecovered(true).addAllReadCells(unread))
+              .putAllPeerMarks(
+                  LostSpan.ofLateCells(ledger, late, credentials)
+                      .peerMarks(ledger.view().policy())));
     }
   }
 
@@ -84,29 +106,26 @@ final class ConsentRecovery {
         .toList();
   }
 
-  private int replay(Ledger ledger, List<Cell> cells) throws IOException {
-    if (cells.isEmpty()) {
-      return 0;
-    }
-    RecordedChoices recorded = recorded(cells, ledger);
+  private int replay(Ledger ledger, List<String> absent) throws IOException {
+    RecordedChoices recorded = recorded(ledger, absent);
     return commit(recorded.toReplay()) + commit(recorded.toUphold(consensus.read()));
   }
 
   private int commit(List<StampedChoice> choices) throws IOException {
     for (List<StampedChoice> some : Lists.partition(choices, StampedChoices.LARGEST_BATCH)) {
-      commit(ChoiceBatch.newBuilder().addAllChoices(some));
+      var batch = ChoiceBatch.newBuilder().addAllChoices(some).setRecovered(true);
+      consensus.write(Ledger.command().setChoices(batch));
     }
     return choices.size();
   }
 
-  private void commit(ChoiceBatch.Builder batch) throws IOException {
-    consensus.write(Ledger.command().setChoices(batch.setRecovered(true)));
-  }
-
   /** It reads records of any time, since those are dated by the clock of any root. */
-  private RecordedChoices recorded(List<Cell> cells, Ledger ledger) throws IOException {
+  private RecordedChoices recorded(Ledger ledger, List<String> absent) throws IOException {
     RecordedChoices choices = new RecordedChoices(ledger);
-    try (var audit = new AuditReader(credentials, () -> cells)) {
+    Directory directory = ledger.view().directory();
+    List<Cell> needed = present(directory, absent);
+    try (var audit = new AuditReader(credentials, () -> Directories.auditCells(directory))) {
+      audit.takeAsTheyAre(absent);
       Completeness answer =
           audit.search(
               Search.ALL.kind(AuditEvent.Kind.CONSENT),
@@ -114,8 +133,12 @@ final class ConsentRecovery {
                 choices.add(found.event(), found.time().toEpochMilli());
                 return true;
               });
-      if (!answer.hasAllOf(cells)) {
+      if (!answer.hasAllOf(needed)) {
         throw new IOException("members' later choices are in the audit, which is " + answer);
+      }
+    } catch (StatusRuntimeException noWarden) {
+      if (!needed.isEmpty()) {
+        throw noWarden;
       }
     }
     return choices;

@@ -8,6 +8,7 @@ import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.tls.Credentials;
@@ -33,7 +34,7 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
 
   static LostSpan read(Ledger ledger, Consensus consensus, Credentials credentials)
       throws IOException {
-    Instant since = Comparators.max(Instant.EPOCH, ledger.wholeUntil().minus(CLOCKS_DIFFER));
+    Instant since = withMargin(ledger.wholeUntil());
     var cells = Directories.auditCells(ledger.view().directory());
     try (var audit = new AuditReader(credentials, () -> cells)) {
       audit.spareSilent(SILENCE);
@@ -43,13 +44,45 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
     }
   }
 
+  /** The counts of the cells that have turned up since a resume, all of which must answer. */
+  static LostSpan ofLateCells(Ledger ledger, List<Cell> late, Credentials credentials)
+      throws IOException {
+    LostSpan span = new LostSpan(withMargin(ledger.wholeBeforeResumes()), late, null);
+    LostSpan read = late.isEmpty() ? span : span.reread(credentials, List.of());
+    if (!read.silentCells().isEmpty()) {
+      throw new IOException("these wardens do not answer yet: " + wardens(read.silentCells()));
+    }
+    return read;
+  }
+
+  /** With what the silent cells' wardens have, though they cannot tell that it is all. */
+  LostSpan withWhatIsLeft(Credentials credentials) {
+    return silentCells().isEmpty() ? this : reread(credentials, wardens(silentCells()));
+  }
+
+  private LostSpan reread(Credentials credentials, List<String> behind) {
+    try (var audit = new AuditReader(credentials, () -> cells)) {
+      audit.takeAsTheyAre(behind);
+      audit.spareSilent(SILENCE);
+      return new LostSpan(since, cells, audit.flows(since, RollCall.END));
+    } catch (StatusRuntimeException noWarden) {
+      return this;
+    }
+  }
+
+  private static Instant withMargin(Instant time) {
+    return Comparators.max(Instant.EPOCH, time.minus(CLOCKS_DIFFER));
+  }
+
   /** Rejects a resume while a cell is silent, or if members' choices may be gone from the audit. */
-  void requireKept(Policy resumed) throws IOException {
+  void requireKept(Ledger.View view, Policy resumed) throws IOException {
     if (!silentCells().isEmpty()) {
       throw new IOException(
-          "what happened since the backup is in the audit, which needs two wardens of each cell. If a cell is gone for good, resume with --without-audit");
+          "what the roots may have lost is in the audit, which needs two wardens of each cell, and the third too if they have restarted without it. Start or replace those that are down among %s. Or resume with --without-audit, which takes what the others have"
+              .formatted(wardens(silentCells())));
     }
-    if (counts != null
+    if (view.suspended()
+        && counts != null
         && counts.keptFromMillis() > 0
         && !resumed.rules().consent().names().isEmpty()) {
       throw Status.FAILED_PRECONDITION
@@ -60,8 +93,17 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
     }
   }
 
+  /** Those whom a resume goes on without. Their cells are read when they return. */
+  List<String> absentWardens() {
+    return wardens(silentCells());
+  }
+
+  private static List<String> wardens(List<Cell> cells) {
+    return cells.stream().flatMap(cell -> cell.wardens().stream()).map(Member::name).toList();
+  }
+
   /** The cells that lack two wardens. */
-  List<Cell> silentCells() {
+  private List<Cell> silentCells() {
     return cells.stream()
         .filter(cell -> counts == null || !counts.completeness().hasAllOf(List.of(cell)))
         .toList();

@@ -50,6 +50,7 @@ final class PolicyDesk {
   private final CopyDesk copies;
   private final Credentials credentials;
   private final ConsentRecovery recovery;
+  private final Duration longestTerm;
   private final PreviewRoom previews = new PreviewRoom();
 
   /** Apart, so that nobody but an admin can hold up a tightening. */
@@ -60,7 +61,9 @@ final class PolicyDesk {
       PolicyCompiler compiler,
       CopyDesk copies,
       ConsentRecovery recovery,
-      Credentials credentials) {
+      Credentials credentials,
+      Duration longestTerm) {
+    this.longestTerm = longestTerm;
     this.recovery = recovery;
     this.copies = copies;
     this.credentials = credentials;
@@ -143,6 +146,7 @@ final class PolicyDesk {
                 request.getChange().hasYaml() ? gzipped.join() : History.gzip(proposal.yaml()))
             .setGrowsSources(proposal.growsSources())
             .setDigest(digest)
+            .setFirst(request.getFirst())
             .setResume(request.getResume());
     version
         .getInfoBuilder()
@@ -153,19 +157,26 @@ final class PolicyDesk {
         .addAllApprovedBy(approvers)
         .addAllWaivers(
             Stream.concat(waivers.stream(), ledger.waivers(digest).stream()).distinct().toList());
-    if (view.suspended()) {
+    boolean resuming = request.getResume() && !view.grants();
+    if (resuming) {
       LostSpan lost = LostSpan.read(ledger, consensus, credentials);
       if (!request.getWithoutAudit()) {
-        lost.requireKept(next);
+        lost.requireKept(view, next);
       }
-      version.putAllPeerMarks(lost.peerMarks(next));
-      lost.silentCells()
-          .forEach(
-              cell -> cell.wardens().forEach(warden -> version.addAbsentWardens(warden.name())));
+      version.addAllAbsentWardens(lost.absentWardens());
+      version.putAllPeerMarks(lost.withWhatIsLeft(credentials).peerMarks(next));
     }
-    List<String> recovered = recovery.recover(ledger, next, version.getAbsentWardensList());
+    List<String> recovered =
+        resuming
+            ? recovery.atResume(ledger, next, version.getAbsentWardensList())
+            : recovery.atChange(ledger, next);
     Outcome outcome =
-        write(Ledger.command().setId(request.getId()).setVersion(version).setSealKey(drawKey()));
+        write(
+            Ledger.command()
+                .setId(request.getId())
+                .setVersion(version)
+                .setLongestTermMillis(longestTerm.toMillis())
+                .setSealKey(drawKey()));
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
     reply.addAllNotes(recovered);
     if (version.getAbsentWardensCount() > 0) {
@@ -178,6 +189,10 @@ final class PolicyDesk {
           "Audit queries take these for all the cells. Start the wardens of any other: "
               + CopyDesk.listed(
                   Directories.auditCells(view.directory()).stream().map(Cell::name).toList()));
+    }
+    if (ledger.doubtsPeers(version)) {
+      reply.addNotes(
+          "These roots started empty, and may follow others. So peers and sidecars count as holding all that they are allowed, until their entry's 'emptied' rises.");
     }
     List<String> observing = next.rules().observing();
     if (!observing.isEmpty()) {

@@ -41,7 +41,7 @@ record RollCall(Consensus consensus, Credentials credentials) {
   private static final Duration RECENT = Duration.ofSeconds(90);
 
   /** A report's time is by its enforcer's clock, which may be ahead. */
-  private static final Instant END = Instant.ofEpochMilli(Long.MAX_VALUE);
+  static final Instant END = Instant.ofEpochMilli(Long.MAX_VALUE);
 
   /** Each flow that was let through before this call is in the result, or in one of its gaps. */
   Evidence take() throws IOException {

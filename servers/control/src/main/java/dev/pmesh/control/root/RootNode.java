@@ -108,7 +108,7 @@ public final class RootNode implements Closeable {
     revocations.add(backup.state().getDirectory().getRevoked());
     losses = new Losses(consensus, granting, recovery, revocations::all, config.longestTerm());
     witness = new WitnessService(consensus, credentials, config.longestTerm(), pulse::isStalled);
-    desk = new PolicyDesk(consensus, compiler, copies, recovery, credentials);
+    desk = new PolicyDesk(consensus, compiler, copies, recovery, credentials, config.longestTerm());
     choices = new ConsentDesk(consensus, credentials);
     members = new MemberReports(consensus, credentials);
   }

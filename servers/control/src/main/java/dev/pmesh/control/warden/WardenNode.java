@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,7 @@ public final class WardenNode implements Closeable {
   private final String name;
   private final Duration longestTerm;
   private final Revocations revoked;
+  private final BooleanSupplier auditAnswers;
   private final Semaphore editions = new Semaphore(0);
   private final List<Member> configuredRoots;
   private final LeaseThread thread = new LeaseThread();
@@ -86,7 +88,9 @@ public final class WardenNode implements Closeable {
       NodeConfig config,
       Credentials credentials,
       Channels channels,
-      Revocations revoked) {
+      Revocations revoked,
+      BooleanSupplier auditAnswers) {
+    this.auditAnswers = auditAnswers;
     this.revoked = revoked;
     this.cell = cell;
     this.dir = config.dir();
@@ -243,9 +247,10 @@ public final class WardenNode implements Closeable {
         thread.execute(() -> warden.saved(held.getEdition()));
       }
       Directory known = directory();
+      // Once an absent cell is back, leases wait until its audit has been read.
       if (known.getRevision() > shownTo
           && (known.getAwaitedWardensList().contains(name)
-              || known.getAbsentWardensList().contains(name))
+              || (known.getAbsentWardensList().contains(name) && auditAnswers.getAsBoolean()))
           && show(kept.position(), known)) {
         shownTo = known.getRevision();
       }

@@ -47,6 +47,12 @@ abstract class CommitCommand extends AdminCommand {
   private boolean withoutAudit;
 
   @Option(
+      names = "--first",
+      description =
+          "With a first policy: no control plane has served this mesh before, so no peer holds labelled data.")
+  private boolean first;
+
+  @Option(
       names = "--keep-access",
       description = "On a local cluster, leave broker ACLs and database roles as they are.")
   private boolean keepAccess;
@@ -57,7 +63,7 @@ abstract class CommitCommand extends AdminCommand {
   int run(AdminClient admin) throws IOException {
     var request =
         CommitRequest.newBuilder().setChange(change()).setComment(comment).setResume(resume);
-    request.setWithoutAudit(withoutAudit);
+    request.setWithoutAudit(withoutAudit).setFirst(first);
     request.setReplaces(replaces != null ? replaces : admin.version());
     if (control.local() && request.getChange().hasYaml()) {
       registerNames(admin.policy(), request.getChange().getYaml());

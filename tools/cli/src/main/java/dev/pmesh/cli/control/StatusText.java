@@ -77,7 +77,7 @@ final class StatusText {
     }
     if (!status.getSuspended() && status.getDirectory().getAwaitedWardensCount() > 0) {
       lines.add(
-          "The roots have started from their disks, and give no leases until most wardens of each cell have called. Start %s, or if they are gone for good, run 'pmesh policy apply --resume'."
+          "The roots have started from their disks, and give no leases until most wardens of each cell have called. Start %s, or if they are gone for good, run 'pmesh policy apply --resume --without-audit'."
               .formatted(String.join(", ", status.getDirectory().getAwaitedWardensList())));
     }
     if (!status.getSuspended() && noWardenGrants(status)) {
@@ -99,7 +99,7 @@ final class StatusText {
                         .formatted(node.getNode().getName())));
     for (String cell : status.getDirectory().getUnreadCellsList()) {
       lines.add(
-          "Cell %s has turned up after a restore. No leases until two wardens of each cell have given the members' choices back."
+          "Cell %s has turned up after a resume. No leases until two wardens of each cell have given the members' choices back, or 'pmesh policy apply --resume --without-audit'."
               .formatted(cell));
     }
     lines.addAll(ExpiryWarnings.of(status));
