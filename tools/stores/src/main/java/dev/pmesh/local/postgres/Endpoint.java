@@ -9,12 +9,21 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 import org.postgresql.ds.PGSimpleDataSource;
 
-/** A server, and the credentials with which a store reaches it as its superuser. */
-record Endpoint(HostAndPort address, Credentials credentials) {
+/**
+ * A server, and the credentials with which a store reaches it as its superuser.
+ *
+ * @param revoked for another node's server, the file in which libpq finds the signed lists, if any
+ */
+record Endpoint(HostAndPort address, Credentials credentials, @Nullable Path revoked) {
   static final String OWN_DATABASE = "postgres";
+
+  Endpoint(HostAndPort address, Credentials credentials) {
+    this(address, credentials, null);
+  }
 
   /** Connects to the server's own database, which is there also while the mesh's is dropped. */
   Connection connect() throws SQLException {
@@ -25,7 +34,8 @@ record Endpoint(HostAndPort address, Credentials credentials) {
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setUrl("jdbc:postgresql://" + address + "/" + database);
     source.setUser("postgres");
-    source.setSslMode("verify-ca");
+    source.setSslMode(revoked == null ? "verify-ca" : "verify-full");
+    source.setSslHostnameVerifier(UnlessRevoked.class.getName());
     source.setSslRootCert(credentials.caFile().toString());
     source.setSslCert(credentials.certFile().toString());
     source.setSslKey(credentials.privateKeyFile().toString());
@@ -80,14 +90,15 @@ record Endpoint(HostAndPort address, Credentials credentials) {
 
   private String with(Path authorities, Path certificate, Path key, String database) {
     return ("host=%s port=%d user=postgres dbname=%s sslmode=verify-ca sslrootcert=%s sslcert=%s"
-            + " sslkey=%s keepalives_idle=4 keepalives_interval=1 keepalives_count=6")
-        .formatted(
-            address.getHost(),
-            address.getPort(),
-            database,
-            Settings.quote(authorities.toString()),
-            Settings.quote(certificate.toString()),
-            Settings.quote(key.toString()));
+                + " sslkey=%s keepalives_idle=4 keepalives_interval=1 keepalives_count=6")
+            .formatted(
+                address.getHost(),
+                address.getPort(),
+                database,
+                Settings.quote(authorities.toString()),
+                Settings.quote(certificate.toString()),
+                Settings.quote(key.toString()))
+        + (revoked == null ? "" : " sslcrl=" + Settings.quote(revoked.toString()));
   }
 
   /** The connection string for libpq. */

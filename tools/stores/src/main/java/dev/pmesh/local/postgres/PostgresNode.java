@@ -361,7 +361,10 @@ public final class PostgresNode {
   }
 
   private Endpoint other(String address) {
-    return new Endpoint(HostAndPort.fromString(address), endpoint.credentials());
+    return new Endpoint(
+        HostAndPort.fromString(address),
+        endpoint.credentials(),
+        dir.resolve("conf").resolve(RevokedClients.FOR_LIBPQ));
   }
 
   /** Replaces the data with a base backup, which stays as it is. The node will be a primary. */

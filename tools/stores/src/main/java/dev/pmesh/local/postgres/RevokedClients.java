@@ -1,10 +1,12 @@
 package dev.pmesh.local.postgres;
 
+import dev.pmesh.local.Launch;
 import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.SignedList;
+import java.io.File;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +35,9 @@ import java.util.stream.Stream;
 public record RevokedClients(PostgresNode node) {
   static final String SETTING = "revoked.conf";
 
+  /** The same lists, for the connections that this node makes. libpq reads it for each. */
+  static final String FOR_LIBPQ = "revoked.pem";
+
   /**
    * Throws unless no holder of these certificates has a session or can get one. It does what it can
    * first.
@@ -55,13 +60,16 @@ public record RevokedClients(PostgresNode node) {
     boolean listed = whole || conf.resolve(SETTING).toFile().length() > 0;
     if (listed) {
       // All of them, as an authority may be about to be trusted.
-      write(
-          lists,
-          all.getListsList().stream().map(RevokedClients::pem).collect(Collectors.joining()));
+      String text =
+          all.getListsList().stream().map(RevokedClients::pem).collect(Collectors.joining());
+      write(lists, text);
+      write(conf.resolve(FOR_LIBPQ), text);
       write(conf.resolve(SETTING), "ssl_crl_file = " + Settings.quote(lists.toString()) + "\n");
     }
     Optional<ProcessHandle> server = LockFile.holder(node.data());
     if (server.isPresent()) {
+      File log = new Launch(node.name(), List.of(), node.dir()).log().toFile();
+      long logged = log.length();
       // By a signal, since the server may refuse this node until it has a new authority's list.
       Programs.run(List.of("sh", "-c", "kill -HUP " + server.get().pid()));
       try (Connection session = node.control()) {
@@ -70,6 +78,9 @@ public record RevokedClients(PostgresNode node) {
           endHandshakes(session, server.get());
         }
         endSessions(session, all);
+        if (listed && log.exists()) {
+          requireReloaded(log, logged);
+        }
       } catch (SQLException e) {
         throw new IOException("cannot end the sessions of revoked certificates", e);
       }
@@ -114,6 +125,23 @@ public record RevokedClients(PostgresNode node) {
       throws SQLException, IOException {
     if (!column(session, "SHOW ssl_crl_file").contains(lists.toString())) {
       throw new IOException("the server has not loaded " + lists + " yet");
+    }
+  }
+
+  /**
+   * If any of its TLS files is bad, a server keeps its former setup, though it shows the new
+   * settings. It has logged that before it takes another connection.
+   */
+  private static void requireReloaded(File log, long from) throws IOException {
+    String news =
+        com.google.common.io.Files.asByteSource(log)
+            .slice(from, Long.MAX_VALUE)
+            .asCharSource(StandardCharsets.UTF_8)
+            .read();
+    if (news.contains("SSL configuration was not reloaded")) {
+      throw new IOException(
+          "the server cannot load its certificate, key or authorities, and so keeps its former list. See "
+              + log);
     }
   }
 

@@ -49,6 +49,8 @@ final class Settings {
     set("log_min_error_statement", "panic");
     set("log_error_verbosity", "terse");
     set("log_parameter_max_length", "0");
+    // Only the log tells whether a list of revoked certificates was loaded.
+    set("lc_messages", "C");
     // A client that lost power would otherwise keep its row locks for two hours.
     set("tcp_keepalives_idle", "4");
     set("tcp_keepalives_interval", "1");

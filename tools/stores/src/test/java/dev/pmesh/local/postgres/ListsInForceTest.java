@@ -1,0 +1,115 @@
+package dev.pmesh.local.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Ports;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.internal.link.RevocationLists;
+import dev.pmesh.protocol.internal.link.Revoked;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Revocations;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A list of revoked certificates on real servers, and on the connections between them. */
+class ListsInForceTest {
+  private static final Duration LONG = Duration.ofMinutes(2);
+
+  private final Path dir;
+  private final Authority authority;
+
+  ListsInForceTest(@TempDir Path dir) {
+    this.dir = dir;
+    authority = Authority.open(dir.resolve("ca"));
+  }
+
+  @Test
+  void noListIsConfirmedWhileTheServerCannotReloadItsKey() throws Exception {
+    PostgresNode node = node("db");
+    HostAndPort address = HostAndPort.fromString(node.address());
+    Credentials stolen = issue(Role.OPERATOR, "thief");
+    node.create();
+    try (Child server = node.start()) {
+      Path key = node.dir().resolve("conf/key.pem");
+      Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-rw-rw-"));
+      Revocations all = revoking(stolen);
+      assertThatThrownBy(() -> new RevokedClients(node).shutOut(all))
+          .hasMessageContaining("keeps its former list");
+      assertThat(new Endpoint(address, stolen).answers()).isTrue();
+
+      Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
+      new RevokedClients(node).shutOut(all);
+      assertThat(new Endpoint(address, stolen).answers()).isFalse();
+      assertThat(new Endpoint(address, issue(Role.OPERATOR, "ops")).answers()).isTrue();
+    }
+  }
+
+  @Test
+  void aStandbyNeitherFollowsNorCopiesNorAsksAServerWhoseCertificateIsRevoked() throws Exception {
+    PostgresNode primary = node("db-a");
+    PostgresNode standby = node("db-b");
+    primary.create();
+    try (Child first = primary.start()) {
+      standby.cloneFrom(primary.address());
+      Revocations anothers = revoking(issue(Role.OPERATOR, "thief"));
+      obey(standby, anothers);
+      try (Child second = standby.start()) {
+        await().atMost(LONG).until(() -> isFollowed(primary));
+        assertThat(standby.reaches(primary.address())).isTrue();
+      }
+
+      obey(
+          standby,
+          authority.endorse(RevocationLists.union(anothers, revoking(primary.credentials()))));
+      try (Child second = standby.start()) {
+        await()
+            .atMost(LONG)
+            .until(
+                () ->
+                    Files.readString(second.launch().log()).contains("certificate verify failed"));
+      }
+      assertThat(standby.reaches(primary.address())).isFalse();
+      assertThatThrownBy(() -> standby.cloneFrom(primary.address()))
+          .isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  private static void obey(PostgresNode node, Revocations all) throws IOException {
+    Revoked.obey(all);
+    new RevokedClients(node).shutOut(all);
+  }
+
+  private static boolean isFollowed(PostgresNode primary) throws SQLException {
+    try (Connection admin = primary.admin();
+        Statement sql = admin.createStatement()) {
+      return sql.executeQuery("SELECT 1 FROM pg_stat_replication WHERE state = 'streaming'").next();
+    }
+  }
+
+  private Revocations revoking(Credentials stolen) {
+    return authority.endorse(RevocationLists.of(stolen.certificate()));
+  }
+
+  private PostgresNode node(String name) {
+    return PostgresNode.of(
+        name, dir.resolve("data-" + name), "127.0.0.1", Ports.free(), issue(Role.STORE, name));
+  }
+
+  private Credentials issue(Role role, String name) {
+    return authority.issue(new Identity(role, name), dir.resolve(name));
+  }
+}
