@@ -3,6 +3,7 @@ package dev.pmesh.simulation;
 import com.google.common.base.Throwables;
 import dev.pmesh.simulation.audit.AuditScenario;
 import dev.pmesh.simulation.fence.FenceScenario;
+import dev.pmesh.simulation.fence.FenceScenario.Kind;
 import dev.pmesh.simulation.world.Mark;
 import dev.pmesh.simulation.world.World;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs seeds. Each one runs the fence without reserves and with them, and then the audit. */
+/** Runs seeds. Each one runs the audit, and the fence in four settings. */
 public final class Simulation {
   private static final int ROUND = 500;
 
@@ -30,10 +31,11 @@ public final class Simulation {
 
   private static final List<Consumer<World>> SCENARIOS =
       List.of(
-          world -> new FenceScenario(world, 0, false).run(),
-          world -> new FenceScenario(world, world.pick(List.of(3, 6)), false).run(),
+          world -> new FenceScenario(world, 0, Kind.POLICIES).run(),
+          world -> new FenceScenario(world, world.pick(List.of(3, 6)), Kind.POLICIES).run(),
           world -> new AuditScenario(world).run(),
-          world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), true).run());
+          world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), Kind.CHOICES).run(),
+          world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), Kind.LOSSES).run());
 
   private Simulation() {}
 

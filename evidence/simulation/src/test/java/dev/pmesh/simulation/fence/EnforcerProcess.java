@@ -5,9 +5,13 @@ import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Holder;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.Revocation;
+import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.simulation.world.Mark;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts the real {@link Holder}, under a model of the gate and its transfers in flight. */
@@ -26,6 +30,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
   private final Holder holder =
       new Holder(incarnation, clock::read, Holder.Quorum.ANY_WARDEN, this);
   private final List<Flight> flights = new ArrayList<>();
+  private final Set<Revocation> obeyed = new HashSet<>();
   private Policy policy = Policy.EMPTY;
   private long deadline;
   private long deliveredUnder;
@@ -113,7 +118,13 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
   }
 
   @Override
-  public void directory(Directory directory) {}
+  public void directory(Directory directory) {
+    obeyed.addAll(directory.getRevoked().getCertificatesList());
+  }
+
+  boolean obeys(Revocations all) {
+    return obeyed.containsAll(all.getCertificatesList());
+  }
 
   @Override
   void leave(Runnable exit) {
@@ -166,6 +177,9 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
       return false;
     }
     mesh.checker.delivered(this, flight.flow, flight.version);
+    if (alive()) {
+      mesh.undertakings.delivered(this, obeyed);
+    }
     if (holder.reserve().isDrawnOn()) {
       mark(Mark.DELIVERY_ON_RESERVE);
     }

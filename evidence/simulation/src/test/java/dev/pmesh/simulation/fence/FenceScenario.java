@@ -2,6 +2,7 @@ package dev.pmesh.simulation.fence;
 
 import static dev.pmesh.simulation.world.World.MILLI;
 
+import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.simulation.world.Chaos;
 import dev.pmesh.simulation.world.Mark;
 import dev.pmesh.simulation.world.Network;
@@ -17,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Roots, wardens and enforcers under faults and policy changes, and then their recovery. */
 public final class FenceScenario {
+  /** What a run has besides changes of policy. */
+  public enum Kind {
+    POLICIES,
+    CHOICES,
+    /** Single and late choices, revocations, wardens with disks, and rollbacks of all roots. */
+    LOSSES
+  }
+
   private static final int TERMS_OF_FAULTS = 24;
   private static final int TERMS_TO_RECOVER = 25;
 
@@ -28,9 +37,9 @@ public final class FenceScenario {
   private @Nullable SimulatedDisk left;
   private boolean changing = true;
 
-  public FenceScenario(World world, int termsOfReserve, boolean consenting) {
+  public FenceScenario(World world, int termsOfReserve, Kind kind) {
     this.world = world;
-    mesh = new Mesh(world, termsOfReserve, consenting);
+    mesh = new Mesh(world, termsOfReserve, kind);
     network = mesh.network;
   }
 
@@ -62,7 +71,13 @@ public final class FenceScenario {
     if (!flowing && mesh.checker.acknowledged() == mesh.checker.newest()) {
       mesh.change(Policies.ALL);
     }
-    return flowing ? null : "an enforcer delivers nothing";
+    if (!flowing) {
+      return "an enforcer delivers nothing";
+    }
+    Revocations kept = mesh.witnesses.revoked();
+    return mesh.enforcers.stream().allMatch(enforcer -> enforcer.node().obeys(kept))
+        ? null
+        : "an enforcer lacks a revocation that a warden had";
   }
 
   private void changePolicy() {
@@ -89,7 +104,11 @@ public final class FenceScenario {
     chaos.sometimes(this::spoilDisk);
     chaos.sometimes(this::replaceRoot);
     chaos.sometimes(this::strandMinority);
-    if (world.chance(0.25)) {
+    if (mesh.witnessed && world.chance(0.5)) {
+      chaos.sometimes(this::rollBack);
+      chaos.ambush(Mark.COMMIT, this::rollBack);
+      chaos.ambush(Mark.ACKNOWLEDGEMENT, this::rollBack);
+    } else if (world.chance(mesh.witnessed ? 0.6 : 0.25)) {
       chaos.sometimes(this::loseAllDisks);
       chaos.ambush(Mark.ACKNOWLEDGEMENT, this::loseAllDisks);
       chaos.ambush(Mark.RESUMED, () -> world.after(3 * mesh.term, this::spoilDisk));
@@ -215,6 +234,24 @@ public final class FenceScenario {
     copyDisks();
     if (!mesh.restore.loseAllDisks()) {
       mesh.restore.backUp();
+    }
+  }
+
+  /** Or else takes the snapshots for that, and has a warden miss what follows. */
+  private void rollBack() {
+    if (mesh.restore.rollBack()) {
+      // No disk of the lost time comes back.
+      copies.clear();
+      left = null;
+      for (Post<WardenProcess> warden : mesh.wardens) {
+        if (world.chance(0.5)) {
+          warden.node().mark(Mark.ROLLBACK_WITH_LATE_WARDEN);
+          warden.restart(world.between(0, 8 * mesh.term));
+        }
+      }
+    } else if (world.chance(0.5) && mesh.restore.snapshot()) {
+      network.isolate(network.faultLength(), Set.of(world.pick(mesh.wardens).name()));
+      change();
     }
   }
 

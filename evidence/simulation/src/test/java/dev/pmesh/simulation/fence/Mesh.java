@@ -24,6 +24,11 @@ final class Mesh {
   /** Whether most changes are members' choices. */
   final boolean consenting;
 
+  /** Whether wardens have disks and are a cell, which lets the roots be rolled back. */
+  final boolean witnessed;
+
+  final Witnesses witnesses = new Witnesses();
+  final Undertakings undertakings = new Undertakings(this);
   final Network network;
   final FenceChecker checker;
   final Reserving reserving;
@@ -46,8 +51,9 @@ final class Mesh {
   /** No version or edition that was ever proposed is higher. */
   long proposed;
 
-  Mesh(World world, int termsOfReserve, boolean consenting) {
-    this.consenting = consenting;
+  Mesh(World world, int termsOfReserve, FenceScenario.Kind kind) {
+    consenting = kind != FenceScenario.Kind.POLICIES;
+    witnessed = kind == FenceScenario.Kind.LOSSES;
     this.world = world;
     term = world.pick(List.of(1, 2, 5)) * SECOND;
     network = new Network(world, term);
@@ -68,6 +74,13 @@ final class Mesh {
 
   Post<RootProcess> root(String name) {
     return roots.stream().filter(post -> post.name().equals(name)).findAny().orElseThrow();
+  }
+
+  /** One that takes itself for the leader, or else any. */
+  RootProcess leader() {
+    List<RootProcess> all = roots.stream().map(post -> post.node()).toList();
+    List<RootProcess> leaders = all.stream().filter(RootProcess::leads).toList();
+    return world.pick(leaders.isEmpty() ? all : leaders);
   }
 
   boolean hasZombie() {

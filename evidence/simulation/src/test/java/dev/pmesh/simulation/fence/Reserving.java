@@ -52,19 +52,13 @@ final class Reserving {
   }
 
   void file(Node from, Filing filing, Consumer<@Nullable Receipt> answer) {
-    RootProcess root = leader();
+    RootProcess root = mesh.leader();
     mesh.network.<Receipt>call(from, root, reply -> root.file(filing, reply), answer);
   }
 
   void announce() {
-    RootProcess root = leader();
+    RootProcess root = mesh.leader();
     root.after(0, root::announce);
-  }
-
-  private RootProcess leader() {
-    List<RootProcess> roots = mesh.roots.stream().map(post -> post.node()).toList();
-    List<RootProcess> leaders = roots.stream().filter(RootProcess::leads).toList();
-    return mesh.world.pick(leaders.isEmpty() ? roots : leaders);
   }
 
   /** Some die with their machine, and leave no witness. */
@@ -78,7 +72,7 @@ final class Reserving {
   }
 
   private void report(Filing will) {
-    RootProcess root = leader();
+    RootProcess root = mesh.leader();
     root.after(0, () -> root.file(will, receipt -> root.mark(Mark.DEATH_REPORTED)));
   }
 }

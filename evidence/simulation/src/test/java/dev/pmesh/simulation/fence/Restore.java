@@ -1,6 +1,8 @@
 package dev.pmesh.simulation.fence;
 
+import com.google.common.collect.Maps;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.RootDisk.Remains;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.simulation.world.Mark;
@@ -10,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An operator who takes a backup and, once in a run, restores it after all disks are lost. */
+/** Once in a run, all roots go back: to a backup after their disks are lost, or to snapshots. */
 final class Restore {
   private final Mesh mesh;
   private final Set<Long> suspensions = new HashSet<>();
@@ -19,6 +21,8 @@ final class Restore {
   private long lostUpTo;
   private boolean underWay;
   private boolean abandoning;
+  private Map<String, SimulatedDisk> snapshots = Map.of();
+  private boolean rolledBack;
 
   /** A restore made on a wrong clock may be outranked, which must suspend the roots again. */
   boolean clockStepped;
@@ -30,6 +34,11 @@ final class Restore {
   /** From the loss of the disks until a resumed policy is published. */
   boolean isUnderWay() {
     return underWay;
+  }
+
+  /** No lost edition is higher. Zero before the loss. */
+  long lostUpTo() {
+    return lostUpTo;
   }
 
   boolean willBeAbandoned() {
@@ -64,6 +73,46 @@ final class Restore {
     } else {
       mesh.world.after(3 * mesh.term, this::restoreAfterEmptyStart);
     }
+    return true;
+  }
+
+  /** Takes a snapshot of each root's disk at one instant, once they all know the cell. */
+  boolean snapshot() {
+    boolean fit =
+        mesh.behind.isEmpty()
+            && mesh.disks.values().stream()
+                .map(SimulatedDisk::state)
+                .allMatch(
+                    state ->
+                        state != null
+                            && Seeds.version(state) > 0
+                            && state.getDirectory().getCellsCount() > 0);
+    if (fit) {
+      snapshots = Map.copyOf(Maps.transformValues(mesh.disks, SimulatedDisk::copy));
+    }
+    return fit;
+  }
+
+  /**
+   * Whether the roots were put back to their snapshots, with nobody told. The promise needs a later
+   * edition on most wardens' disks.
+   */
+  boolean rollBack() {
+    if (snapshots.isEmpty()
+        || lostUpTo > 0
+        || mesh.hasZombie()
+        || !snapshots.values().stream()
+            .map(SimulatedDisk::state)
+            .allMatch(
+                state -> mesh.witnesses.areAheadOf(state.getLineage(), Seeds.edition(state)))) {
+      return false;
+    }
+    underWay = true;
+    rolledBack = true;
+    lostUpTo = mesh.proposed;
+    restartRoots();
+    mesh.disks.putAll(snapshots);
+    mesh.world.mark("roots", Mark.ROLLBACK);
     return true;
   }
 
@@ -105,15 +154,20 @@ final class Restore {
   /** Judges what a member has applied. */
   void published(RootProcess root, Ledger.View view) {
     long version = view.policy().version();
-    if (view.suspended()) {
-      if (!suspensions.contains(view.directory().getRestored())) {
+    boolean resumed = rolledBack ? view.stretches().getResumed() > lostUpTo : version > lostUpTo;
+    if (!view.grants()) {
+      // A warden that the lost roots awaited may show its position to empty ones.
+      if (view.suspended()
+          && version > 0
+          && (resumed || !rolledBack)
+          && !suspensions.contains(view.directory().getRestored())) {
         mesh.world.fail("no recovery: the roots suspended service, with at most one disk lost");
       }
-    } else if (underWay && version > lostUpTo) {
+    } else if (underWay && resumed) {
       underWay = false;
-      root.mark(Mark.RESUMED);
+      root.mark(rolledBack ? Mark.RESUMED_AFTER_ROLLBACK : Mark.RESUMED);
     } else if (underWay && version > 0) {
-      mesh.world.fail("lost version: the backup's policy is served");
+      mesh.world.fail("lost version: the policy of the backup or snapshot is served");
     }
   }
 

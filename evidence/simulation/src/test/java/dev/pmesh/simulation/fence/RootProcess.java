@@ -5,6 +5,7 @@ import static dev.pmesh.simulation.world.World.MILLI;
 import com.google.protobuf.Empty;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.ledger.Timekeeper;
 import dev.pmesh.control.raft.RootDisk.Remains;
 import dev.pmesh.protocol.internal.lease.Farewells;
@@ -12,9 +13,12 @@ import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
 import dev.pmesh.protocol.internal.lease.Root;
 import dev.pmesh.protocol.internal.lease.Rosters;
+import dev.pmesh.protocol.wire.ChoiceBatch;
+import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Farewell;
 import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.protocol.wire.Founding;
+import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.RaftGroupName;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryRequest;
@@ -29,6 +33,7 @@ import dev.pmesh.simulation.world.Post;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -107,6 +112,12 @@ final class RootProcess extends Node {
     }
   }
 
+  void submit(Command command, Consumer<Outcome> reply) {
+    if (leads()) {
+      raft.submit(command, reply);
+    }
+  }
+
   void announce() {
     if (leads() && !raft.view().suspended() && !mesh.restore.isUnderWay()) {
       raft.submit(Ledger.command().setAnnounce(Empty.getDefaultInstance()).build());
@@ -156,15 +167,42 @@ final class RootProcess extends Node {
       if (view.policy().version() == 0 && mesh.restore.isUnderWay()) {
         return;
       }
+      if (mesh.witnessed && view.policy().version() > 0 && undertake(view, allowed)) {
+        return;
+      }
       // Stands for the jump to the time of day.
       long version = (view.suspended() ? mesh.proposed : view.policy().version()) + 1;
       mesh.proposed = Math.max(mesh.proposed + (mesh.consenting ? 1 : 0), version);
       raft.submit(
-          mesh.consenting && version > 1 && !view.suspended() && world.chance(0.6)
+          mesh.consenting
+                  && !mesh.witnessed
+                  && version > 1
+                  && !view.suspended()
+                  && world.chance(0.6)
               ? Policies.choose(raft.inForce().edition(), allowed)
               : Policies.change(
                   view.policy(), version, allowed, view.suspended(), mesh.consenting));
     }
+  }
+
+  /** Whether the change is a choice, a revocation or a resume, and so no plain version. */
+  private boolean undertake(Ledger.View view, int allowed) {
+    Raft led = raft;
+    if (view.suspended()) {
+      mesh.undertakings.recover(this, led, () -> resume(led, view, allowed));
+    } else if (world.chance(0.5)) {
+      mesh.undertakings.choose(this, led);
+    } else if (world.chance(0.3)) {
+      mesh.proposed++;
+      mesh.undertakings.revoke(led);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void resume(Raft led, Ledger.View suspended, int allowed) {
+    led.submit(Policies.change(suspended.policy(), ++mesh.proposed, allowed, true, true));
   }
 
   /** What a backup from this root would hold, if it gives one. */
@@ -185,8 +223,23 @@ final class RootProcess extends Node {
       restart();
     }
     overtakeHolders();
+    if (mesh.witnessed && leads() && !raft.view().suspended()) {
+      makeUpForLosses();
+    }
     step();
     after(world.between(mesh.term / 20, mesh.term / (isMember() ? 1 : 5)), this::poll);
+  }
+
+  private void makeUpForLosses() {
+    List<String> unread = raft.view().directory().getUnreadCellsList();
+    if (raft.view().lacks(root.stray())) {
+      Duration term = Duration.ofNanos(mesh.term);
+      raft.submit(Suspension.lacking(root.stray(), term).setMillis(millis()).build());
+    } else if (!unread.isEmpty()) {
+      mesh.proposed++;
+      var read = ChoiceBatch.newBuilder().setRecovered(true).addAllReadCells(unread);
+      raft.submit(Ledger.command().setChoices(read).build());
+    }
   }
 
   private void overtakeHolders() {
@@ -333,12 +386,13 @@ final class RootProcess extends Node {
     if (mesh.reserving.isOn()) {
       publishReserves();
     }
-    if (published.suspended()) {
+    if (!published.grants()) {
       serving = false;
       root.suspend(published.lineage(), published.directory());
       return;
     }
     mesh.checker.published(this, raft.inForce());
+    mesh.undertakings.published(this, raft.inForce());
     root.applied(published.lineage(), raft.inForce(), published.directory());
     if (!serving) {
       serving = true;

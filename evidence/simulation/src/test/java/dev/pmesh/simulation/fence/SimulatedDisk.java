@@ -1,6 +1,7 @@
 package dev.pmesh.simulation.fence;
 
 import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.protocol.wire.RootState;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for a root's folder: the present incarnation's log, and the best of those before. */
@@ -17,6 +18,11 @@ final class SimulatedDisk {
 
   void write(LogEntry end) {
     log = end;
+  }
+
+  /** The state at the end of the present log, if there is one. */
+  @Nullable RootState state() {
+    return log == null ? null : log.state();
   }
 
   void keepOnlyLog() {

@@ -20,6 +20,9 @@ final class WardenProcess extends HolderProcess {
 
   @Override
   protected void start() {
+    if (mesh.witnessed) {
+      new Testimony(mesh, this, warden).start();
+    }
     for (Post<RootProcess> root : mesh.roots) {
       Supplier<Line.End> dial = () -> new Line.End(root.node(), root.node().grantor());
       new Line(network, this, warden.holder(), dial).start(mesh.term / 4);
