@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.internal.audit.ExitNames;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
 import java.nio.file.Path;
@@ -20,7 +21,10 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.DependsOn;
 import org.springframework.context.annotation.Role;
+import org.springframework.core.env.ConfigurableEnvironment;
+import org.springframework.core.env.EnumerablePropertySource;
 import org.springframework.core.env.Environment;
+import org.springframework.core.env.PropertySource;
 import org.springframework.scheduling.annotation.ScheduledAnnotationBeanPostProcessor;
 import org.springframework.util.ClassUtils;
 
@@ -34,6 +38,7 @@ public final class MeshAutoConfiguration {
   @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
   static Enforcer pmeshEnforcer(Environment environment, ListableBeanFactory beans) {
     Settings settings = Settings.of(environment);
+    admitNames(environment);
     return Enforcer.connect(
         Path.of(Settings.require(settings.credentials(), "credentials")),
         Settings.require(settings.control(), "control"),
@@ -44,6 +49,19 @@ public final class MeshAutoConfiguration {
   @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
   static RefusalLog pmeshRefusalLog() {
     return new RefusalLog();
+  }
+
+  /** So that the audit may spell out the unlisted exits that the application is configured with. */
+  private static void admitNames(Environment environment) {
+    if (environment instanceof ConfigurableEnvironment configured) {
+      for (PropertySource<?> source : configured.getPropertySources()) {
+        if (source instanceof EnumerablePropertySource<?> listed) {
+          for (String name : listed.getPropertyNames()) {
+            ExitNames.admit(String.valueOf(listed.getProperty(name)));
+          }
+        }
+      }
+    }
   }
 
   /** The enforcer starts before the application's beans, which may open connections or threads. */

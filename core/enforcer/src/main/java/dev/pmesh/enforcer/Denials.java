@@ -1,8 +1,10 @@
 package dev.pmesh.enforcer;
 
 import dev.pmesh.enforcer.RefusedException.Reason;
+import dev.pmesh.enforcer.internal.audit.ExitNames;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditSink;
 import java.util.List;
@@ -29,7 +31,8 @@ record Denials(ControlLink link, AuditSink audit, Lease lease, Tallies tallies, 
   }
 
   AuditEvent named(AuditEvent event) {
-    return event.namedBy(lease.held().policy());
+    Policy policy = lease.held().policy();
+    return ExitNames.veil(event.namedBy(policy), policy);
   }
 
   Denial block(

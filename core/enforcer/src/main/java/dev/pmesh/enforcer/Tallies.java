@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.enforcer.internal.audit.ExitNames;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -34,6 +35,8 @@ final class Tallies {
     this.self = self;
     this.lease = lease;
     this.audit = audit;
+    // The first call also takes the system properties, before any request can set one.
+    ExitNames.admit(self.name());
   }
 
   FlowCounter flows() {
@@ -79,7 +82,7 @@ final class Tallies {
     List<FlowCount> counts = new ArrayList<>();
     Set<String> disguised = new HashSet<>();
     for (FlowCounter.Counted counted : flows.collect()) {
-      FlowCount flow = counted.flow().namedBy(policy);
+      FlowCount flow = ExitNames.veil(counted.flow().namedBy(policy), policy);
       String to = flow.destination();
       Kind declared = policy.destination(to).kind();
       boolean keeps =

@@ -23,6 +23,9 @@ public record FlowCount(
     long count,
     @Nullable Integer meaning) {
 
+  /** Stands for the part of an exit's name that is left out, as it may be data. */
+  public static final String UNLISTED = "(unlisted)";
+
   /** Copies the list. */
   public FlowCount {
     through = List.copyOf(through);
@@ -70,7 +73,7 @@ public record FlowCount(
 
   /** Whether a destination takes public data though the policy does not list it. */
   public static boolean takesPublicUnlisted(String destination) {
-    return Stream.of("log:", "port:", "file:", "process:", "net:(unlisted)")
+    return Stream.of("log:", "port:", "file:", "process:", "net:" + UNLISTED)
         .anyMatch(destination::startsWith);
   }
 

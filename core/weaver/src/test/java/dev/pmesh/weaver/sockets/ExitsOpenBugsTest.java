@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.InetAddresses;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
-import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.enforcer.internal.audit.ExitNames;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import dev.pmesh.testkit.contract.GuardedProcess.Step;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
@@ -95,13 +96,31 @@ class ExitsOpenBugsTest {
 
   @Test
   void theRecordOfAnObservedExitHoldsNoData(@TempDir Path dir) throws Exception {
+    ExitNames.admit(dir + "/exports");
     Path folder = Files.createDirectory(dir.resolve("quaker"));
+    Path exports = Files.createDirectory(dir.resolve("exports"));
+    Path program = Files.createSymbolicLink(dir.resolve("quaker.sh"), Path.of("/bin/true"));
+    InetAddress host = InetAddress.getByAddress("quaker.example", new byte[] {127, 0, 0, 1});
     observe();
     app.withFaith(() -> Files.writeString(folder.resolve("members"), "Ann"));
-    var exits = app.mesh.audit().stream().map(AuditEvent::destination).toList();
-    assertThat(exits).isNotEmpty();
-    ExpectedFailure.of(
-        "observed-audit-holds-data",
-        () -> assertThat(exits).noneMatch(name -> name.contains("quaker")));
+    app.withFaith(() -> Files.writeString(exports.resolve("members"), "Ann"));
+    app.withFaith(() -> new ProcessBuilder(program.toString()).start().waitFor());
+    app.withFaith(() -> new Socket(host, port).close());
+    // Its record has such a place in its trail.
+    app.labelAfter(
+        () ->
+            Files.writeString(
+                exports.resolve("copy"), Files.readString(folder.resolve("members"))));
+    app.closeEnforcer();
+
+    assertThat(app.mesh.audit())
+        .extracting(AuditEvent::destination)
+        .containsOnly(
+            "file:" + dir + "/(unlisted)",
+            "file:" + exports + "/*",
+            "process:(unlisted)",
+            "net:(unlisted):" + port);
+    assertThat(app.mesh.tallies().toString()).contains("process:(unlisted)");
+    assertThat(app.mesh.audit() + " " + app.mesh.tallies()).doesNotContain("quaker");
   }
 }

@@ -13,6 +13,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.enforcer.internal.audit.ExitNames;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.contract.GuardedProcess;
@@ -53,6 +54,7 @@ class ObservedExitsTest {
   ObservedExitsTest(@TempDir Path dir) throws Exception {
     Exits.forgetClosed();
     this.dir = dir;
+    ExitNames.admit(dir.toString());
     app = new GuardedProcess();
     enforcing = GuardedProcess.policy("file:" + dir + "/ads", "ads");
     app.mesh.apply(enforcing.replace("carrier: true", "carrier: true, observe: true"));

@@ -120,8 +120,7 @@ final class Finding {
     if (!event.isUntraced() && !labels.isEmpty()) {
       explain(destination(event, policy), finding);
     }
-    Cure cure =
-        event.isUntraced() ? cureUntraced(event) : Cure.of(policy, event.destination(), labels);
+    Cure cure = cure(event);
     cure.lines()
         .forEach(
             line ->
@@ -152,6 +151,17 @@ final class Finding {
       }
       finding.addEnteredBuilder().setCategory(category).addAllThrough(through);
     }
+  }
+
+  private Cure cure(AuditEvent event) {
+    if (event.isUntraced()) {
+      return cureUntraced(event);
+    }
+    return event.destination().contains(FlowCount.UNLISTED)
+        ? new Cure(
+            List.of(),
+            "Its name is in none of the service's settings, so it may be data and is left out. List the place, and then ask only for the time since.")
+        : Cure.of(policy, event.destination(), labels);
   }
 
   private Cure cureUntraced(AuditEvent event) {
