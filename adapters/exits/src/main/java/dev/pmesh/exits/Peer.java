@@ -63,8 +63,14 @@ public final class Peer {
   }
 
   private Peer(Gate gate, String name, boolean plain, boolean remembers, @Nullable Memory memory) {
+    this(
+        gate, remembers ? gate.target(name).asPeer() : gate.target(name), plain, remembers, memory);
+  }
+
+  private Peer(
+      Gate gate, Target target, boolean plain, boolean remembers, @Nullable Memory memory) {
     this.gate = gate;
-    this.target = remembers ? gate.target(name).asPeer() : gate.target(name);
+    this.target = target;
     this.plain = plain;
     this.remembers = remembers;
     this.memory = memory;
@@ -73,6 +79,11 @@ public final class Peer {
   /** A plain peer that is not taken to give back what it was sent: the public, or a log. */
   public static Peer end(Gate gate, String name) {
     return new Peer(gate, name, true, false, null);
+  }
+
+  /** A plain peer at {@code HOST:PORT}, which others may know under another name. */
+  public static Peer at(Gate gate, String name, String authority) {
+    return new Peer(gate, gate.target(name).asPeerAt("net:" + authority), true, true, null);
   }
 
   /** The program behind a sidecar: a plain peer with this service's name, which needs no source. */

@@ -246,7 +246,13 @@ public final class MeshHttpClient extends HttpClient {
     /** A server outside the mesh, verified by host name as usual: a plain exit. */
     public Routes outside(String sink, URI... origins) {
       goesOutside = true;
-      return add(new Peer(enforcer.gate(), sink, true), builder -> {}, origins);
+      Supplier<Route> shared = route(new Peer(enforcer.gate(), sink, true), builder -> {});
+      for (URI origin : origins) {
+        String authority = URI.create(Route.origin(origin)).getAuthority();
+        Peer peer = Peer.at(enforcer.gate(), sink, authority);
+        add(origin, () -> new Route(peer, shared.get().client(), shared.get().outlet()));
+      }
+      return this;
     }
 
     /** Follows up to five redirects. Each is checked against its own destination first. */
@@ -322,10 +328,14 @@ public final class MeshHttpClient extends HttpClient {
     private Routes add(Peer peer, Consumer<HttpClient.Builder> tls, URI[] origins) {
       Supplier<Route> route = route(peer, tls);
       for (URI origin : origins) {
-        Preconditions.checkArgument(
-            routes.putIfAbsent(Route.origin(origin), route) == null, "%s is given twice", origin);
+        add(origin, route);
       }
       return this;
+    }
+
+    private void add(URI origin, Supplier<Route> route) {
+      Preconditions.checkArgument(
+          routes.putIfAbsent(Route.origin(origin), route) == null, "%s is given twice", origin);
     }
   }
 }

@@ -83,6 +83,22 @@ class OutsideContractTest extends TransferContract {
   }
 
   @Test
+  void oneOriginHasOneMarkUnderTwoSinksNames() throws Exception {
+    URI uri = receivers.uri(MATCHMAKING);
+    try (Scope scope = sender.enter("entry", mesh.label("religion"))) {
+      Web.post(receivers.client(), uri, "faith");
+    }
+    URI other = receivers.uri(ADS);
+    HttpClient renamed = MeshHttpClient.newBuilder(sender).outside(ADS, uri, other).build();
+    try (Scope scope = sender.enter("entry")) {
+      Web.post(renamed, other, "weather");
+      assertThat(mesh.policy().categories(scope.zone().label())).isEmpty();
+      Web.post(renamed, uri, "weather");
+      assertThat(mesh.policy().categories(scope.zone().label())).containsExactly("religion");
+    }
+  }
+
+  @Test
   void anObserverReachesAnUndeclaredOriginAndTakesItsAnswerForAnything() throws Exception {
     observe(SENDER);
     HttpClient client = MeshHttpClient.newBuilder(sender).build();

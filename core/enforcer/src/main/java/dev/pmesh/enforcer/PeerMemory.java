@@ -99,11 +99,7 @@ final class PeerMemory {
               .ofSource(
                   peer.name(),
                   PeerMarks.SENT
-                      .of(labels, policy, peer.name())
-                      .join(
-                          address == null
-                              ? Label.PUBLIC
-                              : PeerMarks.SENT.at(labels, policy, address))
+                      .of(labels, policy, peer.name(), address)
                       .join(policy.source(peer.name()).orElse(Label.PUBLIC)));
     }
   }

@@ -170,4 +170,19 @@ class PeerLabelsTest {
     mesh.apply(POLICY + entry.formatted("new", "") + entry.formatted("old", ", emptied: 1"));
     assertThat(reader.heldBy(renamed.asPeerAt("net:10.0.0.2:6379"))).isEqualTo(Label.PUBLIC);
   }
+
+  @Test
+  void anAdaptersSinkSharesItsMarkWithEveryOtherNameForItsHostAndPort() {
+    mesh.apply(POLICY + "  \"net:*\": {kind: sink, purposes: [ads]}\n");
+    Target sink = writer.target("cache-2").asPeerAt("net:host:80");
+    writer.begin(writer.open(religion, "test", null), sink).close();
+    Target socket = reader.target("net:host:80").asPeerAt("net:10.0.0.1:80");
+    assertThat(reader.heldBy(socket)).isEqualTo(religion);
+    assertThat(reader.heldBy(reader.target("ads").asPeerAt("net:host:80"))).isEqualTo(religion);
+    assertThat(reader.heldBy(reader.target("ads").asPeerAt("net:host:81"))).isEqualTo(Label.PUBLIC);
+
+    Label city = mesh.label("city");
+    writer.begin(writer.open(city, "test", null), writer.target("net:far:80").asPeer()).close();
+    assertThat(reader.heldBy(reader.target("ads").asPeerAt("net:far:80"))).isEqualTo(city);
+  }
 }

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The registry's high-water labels of peers with no enforcer. A key has the policy's entry under
@@ -42,6 +43,7 @@ public enum PeerMarks {
   private static final String FILE = "file:";
 
   private static final String NET = "net:";
+  private static final String PROCESS = "process:";
 
   /** A value that changes after each rise of a {@link #SENT} mark. */
   public static final String CHANGE = PREFIX + "change";
@@ -84,6 +86,20 @@ public enum PeerMarks {
     return mark;
   }
 
+  /**
+   * The same for a peer that was reached at an address, if that is known. A socket has a host for
+   * its name, and an adapter has one for its address.
+   */
+  public Label of(Map<String, Label> labels, Policy policy, String peer, @Nullable String address) {
+    Label mark = of(labels, policy, peer);
+    if (peer.startsWith(NET)) {
+      mark = mark.join(at(labels, policy, peer));
+    } else if (address != null) {
+      mark = mark.join(of(labels, policy, address));
+    }
+    return address == null ? mark : mark.join(at(labels, policy, address));
+  }
+
   /** The key to raise for the address at which a peer was reached. */
   public String keyAt(Policy policy, String peer, String address) {
     return addressPrefix + address + " " + key(policy, peer).substring(prefix.length());
@@ -116,6 +132,10 @@ public enum PeerMarks {
 
   /** Whether an entry other than the peer's could lead to the port of its address, and remember. */
   public static boolean mayShare(Policy policy, String peer, String address) {
+    if (!peer.startsWith(NET)) {
+      // The policy does not say where an adapter's sinks are.
+      return true;
+    }
     String own = policy.rules().entryFor(peer).orElse(peer);
     String scheme = address.substring(0, address.indexOf(':') + 1);
     String port = address.substring(address.lastIndexOf(':'));
@@ -157,7 +177,7 @@ public enum PeerMarks {
   public static Map<String, Label> counted(Policy policy, List<FlowCount> flows) {
     Map<String, Label> raises = new TreeMap<>();
     for (FlowCount flow : flows) {
-      String peer = flow.destination();
+      String peer = flow.destination().replace(PROCESS + FlowCount.UNLISTED, PROCESS + Names.STAR);
       boolean remembers =
           place(policy.rules(), peer).filter(place -> !remembers(place)).isEmpty()
               && !peer.startsWith(FILE);
