@@ -200,6 +200,7 @@ public final class Cluster implements AutoCloseable {
     if (!database.hasData()) {
       fill(place, database);
     }
+    launches.passOnRevocations(database);
     database.awaitReady(spawn(place, database.launch()));
   }
 

@@ -6,10 +6,15 @@ import dev.pmesh.control.NodeJvm;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
 import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.local.postgres.RevokedClients;
+import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +29,7 @@ record Launches(Topology topology, ClusterFolder folder) {
   Launch control(Place node) {
     List<String> args = new ArrayList<>();
     args.add("--name=" + node.name());
-    args.add("--dir=" + folder.nodeDir(node).resolve("data"));
+    args.add("--dir=" + dataDir(node));
     args.add("--credentials=" + credentials(Role.CONTROL, node).dir());
     args.add("--roots=" + members(topology.roots()));
     args.add("--lease-ms=" + topology.shape().leaseMs());
@@ -71,6 +76,24 @@ record Launches(Topology topology, ClusterFolder folder) {
     return PostgresNode.of(
             node.name(), folder.nodeDir(node), node.host(), node.ports().get(0), store)
         .standbyNames(others);
+  }
+
+  /** No backup has the revocations, and a server with no keeper may have missed some. */
+  void passOnRevocations(PostgresNode database) {
+    try {
+      for (Place node : topology.nodes()) {
+        if (node.kind() == Kind.CONTROL) {
+          new RevokedClients(database).prepare(new KeptRevocations(dataDir(node)).all());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot give " + database.name() + " the revoked certificates: " + e.getMessage(), e);
+    }
+  }
+
+  private Path dataDir(Place control) {
+    return folder.nodeDir(control).resolve("data");
   }
 
   private Credentials credentials(Role role, Place node) {

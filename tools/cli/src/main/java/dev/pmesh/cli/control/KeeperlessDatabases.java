@@ -37,6 +37,7 @@ record KeeperlessDatabases(ClusterFolder folder) {
     long end = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       try {
+        server.prepare(all);
         server.shutOut(all);
         return;
       } catch (IOException e) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
+import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Place.Kind;
@@ -108,6 +111,17 @@ class RevocationTest extends WholeSite {
         "revoke",
         "--without",
         Iterables.getLast(cluster.places(Kind.CONTROL)).name());
+
+    cluster.database(server).backup(dir.resolve("backup"));
+    kill(cluster.places());
+    cluster.close();
+    MoreFiles.deleteRecursively(
+        cluster.folder().nodeDir(server), RecursiveDeleteOption.ALLOW_INSECURE);
+    cluster.database(server).restore(dir.resolve("backup"));
+    cluster = new Cluster(cluster.folder().topology(), 0, cluster.folder());
+    cluster.start();
+    assertThatThrownBy(() -> logIn(server, stolen)).isInstanceOf(SQLException.class);
+    logIn(server, honest).close();
   }
 
   private static SSLSocket connect(Place node, Credentials as) throws IOException {

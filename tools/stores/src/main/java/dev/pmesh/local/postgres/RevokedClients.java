@@ -1,5 +1,6 @@
 package dev.pmesh.local.postgres;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.local.Launch;
 import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.internal.link.RevocationLists;
@@ -46,26 +47,7 @@ public record RevokedClients(PostgresNode node) {
     if (all.getCertificatesCount() == 0) {
       return;
     }
-    Path conf = node.dir().resolve("conf");
-    Path lists = conf.resolve("revoked-" + Long.toHexString(RevocationLists.digest(all)) + ".pem");
-    List<String> unlisted =
-        authorities()
-            .filter(
-                authority ->
-                    all.getListsList().stream()
-                        .allMatch(list -> RevocationLists.verified(list, authority).isEmpty()))
-            .map(authority -> RevocationLists.name(authority.getSubjectX500Principal()))
-            .toList();
-    boolean whole = unlisted.isEmpty();
-    boolean listed = whole || conf.resolve(SETTING).toFile().length() > 0;
-    if (listed) {
-      // All of them, as an authority may be about to be trusted.
-      String text =
-          all.getListsList().stream().map(RevokedClients::pem).collect(Collectors.joining());
-      write(lists, text);
-      write(conf.resolve(FOR_LIBPQ), text);
-      write(conf.resolve(SETTING), "ssl_crl_file = " + Settings.quote(lists.toString()) + "\n");
-    }
+    Optional<Path> lists = store(all);
     Optional<ProcessHandle> server = LockFile.holder(node.data());
     if (server.isPresent()) {
       File log = new Launch(node.name(), List.of(), node.dir()).log().toFile();
@@ -73,12 +55,12 @@ public record RevokedClients(PostgresNode node) {
       // By a signal, since the server may refuse this node until it has a new authority's list.
       Programs.run(List.of("sh", "-c", "kill -HUP " + server.get().pid()));
       try (Connection session = node.control()) {
-        if (listed) {
-          requireLoaded(session, lists);
+        if (lists.isPresent()) {
+          requireLoaded(session, lists.get());
           endHandshakes(session, server.get());
         }
         endSessions(session, all);
-        if (listed && log.exists()) {
+        if (lists.isPresent() && log.exists()) {
           requireReloaded(log, logged);
         }
       } catch (SQLException e) {
@@ -86,7 +68,7 @@ public record RevokedClients(PostgresNode node) {
       }
     }
     List<String> lacking =
-        Stream.concat(unlisted.stream(), RevocationLists.outdated(all).stream())
+        Stream.concat(unlisted(all).stream(), RevocationLists.outdated(all).stream())
             .distinct()
             .toList();
     if (!lacking.isEmpty()) {
@@ -95,6 +77,43 @@ public record RevokedClients(PostgresNode node) {
               + lacking
               + ": run 'pmesh control revoke --authority DIR'");
     }
+  }
+
+  /**
+   * Has a server with no keeper refuse these from its next start on, as far as their lists are
+   * signed, and whatever it has refused before.
+   */
+  public void prepare(Revocations more) throws IOException {
+    if (more.getCertificatesCount() > 0) {
+      store(new KeptRevocations(node.dir()).add(more));
+    }
+  }
+
+  /** Gives the file of lists that the server is to load, unless it can have none yet. */
+  @CanIgnoreReturnValue
+  private Optional<Path> store(Revocations all) throws IOException {
+    Path conf = node.dir().resolve("conf");
+    if (!unlisted(all).isEmpty() && conf.resolve(SETTING).toFile().length() == 0) {
+      return Optional.empty();
+    }
+    Path lists = conf.resolve("revoked-" + Long.toHexString(RevocationLists.digest(all)) + ".pem");
+    // All of them, as an authority may be about to be trusted.
+    String text =
+        all.getListsList().stream().map(RevokedClients::pem).collect(Collectors.joining());
+    write(lists, text);
+    write(conf.resolve(FOR_LIBPQ), text);
+    write(conf.resolve(SETTING), "ssl_crl_file = " + Settings.quote(lists.toString()) + "\n");
+    return Optional.of(lists);
+  }
+
+  private List<String> unlisted(Revocations all) {
+    return authorities()
+        .filter(
+            authority ->
+                all.getListsList().stream()
+                    .allMatch(list -> RevocationLists.verified(list, authority).isEmpty()))
+        .map(authority -> RevocationLists.name(authority.getSubjectX500Principal()))
+        .toList();
   }
 
   /**
