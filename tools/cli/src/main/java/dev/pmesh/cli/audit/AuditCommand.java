@@ -46,7 +46,7 @@ public final class AuditCommand implements Subcommand {
           "--limit must be from 1 to " + MAX_LIMIT + "; 'pmesh audit export' has no limit");
     }
     try (AuditSession session = AuditSession.open(control)) {
-      Policy names = session.admin().policy();
+      Policy names = session.names(output, filters.needsNames());
       List<RecordView> found = new ArrayList<>();
       Completeness completeness =
           session

@@ -6,10 +6,14 @@ import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.EnumSet;
 
 /** An auditor's connections for one command. */
 record AuditSession(AdminClient admin, AuditReader reader) implements AutoCloseable {
@@ -20,6 +24,24 @@ record AuditSession(AdminClient admin, AuditReader reader) implements AutoClosea
     AdminClient admin = control.client(credentials, PATIENCE);
     return new AuditSession(
         admin, AuditReader.across(credentials, Suppliers.memoize(admin::knownCells)));
+  }
+
+  /** The policy that names the labels. While no majority of the roots answers, they are numbers. */
+  Policy names(Output output, boolean needed) {
+    try {
+      return admin.policy();
+    } catch (StatusRuntimeException e) {
+      if (needed || !isNoAnswer(e)) {
+        throw e;
+      }
+      output.note("No majority of the roots answers, so categories and purposes show as numbers.");
+      return Policy.EMPTY;
+    }
+  }
+
+  static boolean isNoAnswer(StatusRuntimeException failure) {
+    return EnumSet.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED)
+        .contains(failure.getStatus().getCode());
   }
 
   /** A script must not take a partial answer for a whole one, so that is never exit code 0. */

@@ -35,7 +35,7 @@ public final class ExportCommand implements Subcommand {
   @Override
   public Integer call() throws IOException {
     try (AuditSession session = AuditSession.open(control)) {
-      Policy names = session.admin().policy();
+      Policy names = session.names(output, filters.needsNames());
       Consumer<RecordView> rows = (output.json() ? Export.JSONL : format).to(output.out());
       Completeness completeness =
           session

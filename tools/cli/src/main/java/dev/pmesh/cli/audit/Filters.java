@@ -56,8 +56,14 @@ final class Filters {
       description = "With this request id or offset.")
   private @Nullable String reference;
 
+  boolean needsNames() {
+    return category != null;
+  }
+
   Optional<String> misspelling(Policy policy) {
-    return Misspelling.among(policy, destination, source, service);
+    return policy.version() == 0
+        ? Optional.empty()
+        : Misspelling.among(policy, destination, source, service);
   }
 
   Search search(Policy policy) {

@@ -57,7 +57,8 @@ public final class FlowsCommand implements Subcommand {
     Moments.requireSpan(since, until);
     try (AuditSession session = AuditSession.open(control)) {
       FlowReport report = session.reader().flows(since, until);
-      FlowsView view = FlowsView.of(report, session.admin().policy(), category, destination);
+      FlowsView view =
+          FlowsView.of(report, session.names(output, category != null), category, destination);
       output.result(view, FlowText.flows(view));
       return AuditSession.exitCode(report.completeness(), output);
     }

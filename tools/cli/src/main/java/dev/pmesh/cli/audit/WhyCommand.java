@@ -17,6 +17,7 @@ import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditId;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,7 +65,18 @@ public final class WhyCommand implements Subcommand {
       long version = found.get(0).event().policyVersion();
       Map<Long, Policy> fetched = new HashMap<>();
       AdminClient admin = session.admin();
-      Why why = Why.of(found.get(0), v -> fetched.computeIfAbsent(v, admin::policy), admin::policy);
+      Why why;
+      try {
+        why = Why.of(found.get(0), v -> fetched.computeIfAbsent(v, admin::policy), admin::policy);
+      } catch (StatusRuntimeException e) {
+        if (AuditSession.isNoAnswer(e)) {
+          RecordView view = RecordView.of(found.get(0), Policy.EMPTY);
+          output.note(
+              "%s is a %s from %s to %s by the rule '%s'. The rest needs the roots."
+                  .formatted(id, view.kind(), view.source(), view.destination(), view.rule()));
+        }
+        throw e;
+      }
       Policy decided = fetched.getOrDefault(version, Policy.EMPTY);
       output.result(why, text(why, writes(session, why, decided)));
       return OK;
