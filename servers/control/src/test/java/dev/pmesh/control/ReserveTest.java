@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
+import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.ProcessTrees;
@@ -79,6 +80,27 @@ class ReserveTest extends FenceFaults {
 
       assertThat(plane.admin.apply(TIGHT).getVersion()).isEqualTo(2);
       await().atMost(Plane.LONG).until(() -> !ProcessTrees.running(undertaker));
+    }
+  }
+
+  @Test
+  void soIsThatOfAllAMachinesServicesAtOnce() throws Exception {
+    try (Plane plane = new Plane(dir, 3, SHORT_TERM, ENDLESS)) {
+      plane.admin.apply(LOOSE);
+      String machine = "PMESH_WILLS=" + Files.createDirectory(dir.resolve("another-machine"));
+      Child oldest = senderWithReserve(plane, "env", machine);
+      List<Child> two = List.of(sender(plane, "env", machine), sender(plane, "env", machine));
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> StateFile.decode(plane.admin.backup(), "a backup").getReservesCount() == 3);
+      oldest.kill();
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> two.stream().anyMatch(one -> one.handle().children().count() == 1));
+
+      two.forEach(one -> one.handle().destroyForcibly());
+
+      assertThat(plane.admin.apply(TIGHT).getVersion()).isEqualTo(2);
     }
   }
 }

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reports the death of a process that has no neighbour to do so. Until then it is only a shell that
- * waits on a pipe from that process. The pipe's end wakes it, and the will is still the proof.
+ * Reports the death of a process, and of any neighbours that die with it. Until then it is only a
+ * shell that waits on a pipe from that process. The pipe's end wakes it, and the will is still the
+ * proof.
  */
 public final class Undertaker {
   /** A supervisor may send these to all that is left of a service. */

@@ -11,10 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One user's wills on one machine. A will is a file that names the enforcers of a process, which
@@ -33,6 +36,8 @@ final class WillFolder {
 
   /** This process's wills, by lineage. They are never closed. */
   private final Map<Long, Integer> own = new HashMap<>();
+
+  private final Set<String> ownNames = new HashSet<>();
 
   WillFolder(Path dir) throws IOException {
     this.dir = dir;
@@ -75,7 +80,9 @@ final class WillFolder {
       Path draft = dir.resolve("draft" + RandomIds.draw());
       file = Libc.open(draft.toString(), Libc.CREATE, 0600);
       check(file >= 0 && Libc.flock(file, Libc.TRY_EXCLUSIVE) == 0, draft);
-      check(Libc.rename(draft.toString(), path(prefix(lineage) + identity(draft))) == 0, draft);
+      String name = prefix(lineage) + identity(draft);
+      check(Libc.rename(draft.toString(), path(name)) == 0, draft);
+      ownNames.add(name);
       own.put(lineage, file);
     }
     return file;
@@ -112,6 +119,15 @@ final class WillFolder {
     } finally {
       Libc.close(file);
     }
+  }
+
+  /**
+   * Whether this process, of these living ones, is to engage the undertaker: they may all die at
+   * once. A will that names nobody is a warden's or an undertaker's, which can report them.
+   */
+  synchronized boolean fallsToUs(List<String> living) {
+    return living.stream().allMatch(will -> dir.resolve(will).toFile().length() > 0)
+        && living.stream().min(Comparator.naturalOrder()).filter(ownNames::contains).isPresent();
   }
 
   void delete(String will) {

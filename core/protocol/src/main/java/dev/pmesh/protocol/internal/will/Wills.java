@@ -7,6 +7,7 @@ import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.wire.Filing;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,7 +59,7 @@ public final class Wills implements AutoCloseable {
   /**
    * Has a holder's death with this process reported, and reports those of others.
    *
-   * @param engage starts an {@link Undertaker}, once this process is found to be alone
+   * @param engage starts an {@link Undertaker}, once that falls to this process
    */
   public synchronized void make(long lineage, long holder, Callable<Process> engage) {
     this.engage = engage;
@@ -161,11 +162,11 @@ public final class Wills implements AutoCloseable {
   private int look(
       WillFolder folder, long lineage, Map<String, Long> earlier, Map<String, Long> foundDead) {
     Map<String, List<Long>> due = new HashMap<>();
-    int living = 0;
+    List<String> living = new ArrayList<>();
     for (String will : folder.list(lineage)) {
       Optional<List<Long>> holders = folder.open(will);
       if (holders.isEmpty()) {
-        living++;
+        living.add(will);
       } else {
         long since = earlier.getOrDefault(will, System.nanoTime());
         foundDead.put(will, since);
@@ -174,7 +175,7 @@ public final class Wills implements AutoCloseable {
         }
       }
     }
-    if (living == 1) {
+    if (folder.fallsToUs(living)) {
       engageUndertaker();
     }
     if (!due.isEmpty()) {
@@ -188,6 +189,6 @@ public final class Wills implements AutoCloseable {
         Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
       }
     }
-    return living;
+    return living.size();
   }
 }
