@@ -10,6 +10,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -85,6 +86,10 @@ public final class Channels implements AutoCloseable {
     } else {
       failed(address, failure);
     }
+  }
+
+  Duration untilReminder() {
+    return nearingEnd.period();
   }
 
   /** Makes a call for the sake of its header, if the credentials expire soon. */

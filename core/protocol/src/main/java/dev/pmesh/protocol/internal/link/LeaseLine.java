@@ -82,7 +82,7 @@ public final class LeaseLine {
     origin.holder.connect(id, out::onNext);
     origin.thread.repeat(this::renewalDelay, () -> renewing, this::renewOrGiveUp);
     origin.thread.repeat(
-        () -> NearingEnd.PERIOD, () -> renewing, () -> origin.channels.remind(channel));
+        origin.channels::untilReminder, () -> renewing, () -> origin.channels.remind(channel));
   }
 
   public String address() {

@@ -23,13 +23,31 @@ public final class NearingEnd implements ClientInterceptor {
   /** How often the files are read, and the least often that a running holder says so. */
   public static final Duration PERIOD = Duration.ofMinutes(1);
 
+  /** The same around the end and after it, so that a renewal soon lets {@code status} pass. */
+  public static final Duration URGENT_PERIOD = Duration.ofSeconds(2);
+
   private static final Metadata.Key<String> HEADER =
       Metadata.Key.of("pmesh-expires", Metadata.ASCII_STRING_MARSHALLER);
 
-  private final Supplier<Optional<Instant>> end;
+  private final Supplier<Optional<Instant>> lately;
+  private final Supplier<Optional<Instant>> justNow;
 
   NearingEnd(Credentials credentials) {
-    end = Suppliers.memoizeWithExpiration(credentials::nearingEnd, PERIOD);
+    lately = Suppliers.memoizeWithExpiration(credentials::nearingEnd, PERIOD);
+    justNow = Suppliers.memoizeWithExpiration(credentials::nearingEnd, URGENT_PERIOD);
+  }
+
+  /** Until this holder next says so. */
+  Duration period() {
+    return isUrgent() ? URGENT_PERIOD : PERIOD;
+  }
+
+  private boolean isUrgent() {
+    return lately.get().filter(Instant.now().plus(PERIOD.multipliedBy(2))::isAfter).isPresent();
+  }
+
+  private Optional<Instant> end() {
+    return (isUrgent() ? justNow : lately).get();
   }
 
   /** What a caller says, in milliseconds since 1970. */
@@ -38,13 +56,13 @@ public final class NearingEnd implements ClientInterceptor {
   }
 
   boolean isDue() {
-    return end.get().isPresent();
+    return end().isPresent();
   }
 
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-    Instant at = end.get().orElse(null);
+    Instant at = end().orElse(null);
     if (at == null) {
       return next.newCall(method, options);
     }
