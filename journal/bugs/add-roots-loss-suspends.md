@@ -10,6 +10,6 @@
 
 **Not taken.** Always counting against the old roster. Five roots that were founded, committed on three disks and lost those would pass for whole.
 
-**Left.** If both surviving old roots have pledged and neither new one has, the two cases look alike, and the roots suspend.
+**Second fix.** If both surviving old roots had pledged and neither new one had, the two cases still looked alike. So the new roots now pledge first.
 
-**Test.** `ColdStartTest.twoLogsOfThreeVouchWhileTheRootsGrowToFive`, which was expected to fail before, and the test after it.
+**Test.** `ColdStartTest.twoLogsOfThreeVouchWhileTheRootsGrowToFive`, which was expected to fail before, and the two tests after it.

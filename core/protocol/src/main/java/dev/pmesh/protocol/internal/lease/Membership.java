@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.lease;
 
+import dev.pmesh.protocol.wire.DiskPosition;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.RootReport.Phase;
@@ -131,7 +132,19 @@ public final class Membership {
     if (leader().isPresent()) {
       return hasMoreThanTheGroup() ? Action.WAIT : Action.JOIN;
     }
-    return founding().isPresent() ? Action.PLEDGE : Action.WAIT;
+    return founding().isPresent() && !awaitsNewcomers() ? Action.PLEDGE : Action.WAIT;
+  }
+
+  /**
+   * Roots that are being added pledge first. Otherwise two pledged logs beside three empty disks
+   * could come of one lost disk, and would look like the loss of three.
+   */
+  private boolean awaitsNewcomers() {
+    DiskPosition own = self.getDisk();
+    return own.getWitness()
+        && own.getRoots() > 0
+        && own.getRoots() < roots
+        && count(r -> !r.getDisk().getWitness() && r.getPledgedEpoch() <= own.getEpoch()) > 0;
   }
 
   /** An incarnation pledges once, so no two foundings share a founder. */

@@ -2,6 +2,7 @@ package dev.pmesh.protocol.internal.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.protocol.internal.lease.Membership.Action;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RootReport;
 import java.util.List;
@@ -123,6 +124,20 @@ class ColdStartTest {
     assertThat(isLossy(pledged(a), pledged(b), empty("c"), pledged(empty("d")), empty("e")))
         .isFalse();
     assertThat(isLossy(a, empty("b"), empty("c"), empty("d"), empty("e"))).isTrue();
+  }
+
+  @Test
+  void noOldRootPledgesBeforeTheNewOnesSoOneLostDiskNeverLooksLikeThree() {
+    RootReport a = ofThree("a");
+    RootReport b = ofThree("b");
+    RootReport c = ofThree("c");
+    RootReport d = empty("d");
+    RootReport e = empty("e");
+    assertThat(new Membership(5, d, List.of(a, b, c, e)).next()).isEqualTo(Action.PLEDGE);
+    assertThat(new Membership(5, a, List.of(b, c, pledged(d), e)).next()).isEqualTo(Action.WAIT);
+    assertThat(new Membership(5, a, List.of(b, c, pledged(d), pledged(e))).next())
+        .isEqualTo(Action.PLEDGE);
+    assertThat(isLossy(pledged(a), pledged(b), empty("c"), pledged(d), pledged(e))).isFalse();
   }
 
   @Test
