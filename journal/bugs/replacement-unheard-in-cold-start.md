@@ -9,7 +9,7 @@
 **Fix.** A waiting root's probe says where it is. The others ask it there, if the root of that name does not answer where they knew it. The rules of a cold start are unchanged: this reaches the state that restarting them with new flags did.
 
 **The finder's script still exits with 1.** The roots serve again within a second, and wardens grant. But it also waits for `/health/ready`, and its nodes are wardens too, whose audit needs the new `--wardens`. The manual now says so.
-A second tester saw a root that was later restarted with its old flags not rejoin within 25 s. That was not followed up.
+A second tester found [old-flags-root-stays-out](old-flags-root-stays-out.md).
 
 **Cost.** One optional field. The simulation has no addresses, so it does not cover this.
 

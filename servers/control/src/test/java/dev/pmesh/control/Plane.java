@@ -119,6 +119,13 @@ final class Plane implements AutoCloseable {
     addresses.putAll(real);
   }
 
+  /** Starts a node with flags that have another's former address. */
+  void startMisinformed(String name, String other, String formerAddress) {
+    String real = addresses.put(other, formerAddress);
+    start(name);
+    addresses.put(other, real);
+  }
+
   /** Starts a control plane of one root and no cell, under the same authority. */
   Child startAlone(String name, String address) {
     String keys = credentials(Role.CONTROL, name).dir().toString();

@@ -73,4 +73,22 @@ class ReplacedRootsTest extends RootFaults {
   private static long leasingFrom(Plane plane, String root) {
     return plane.status(root).getAsRoot().getHoldersOrDefault(1, 0);
   }
+
+  @Test
+  void aRootWhoseFlagsAreFromBeforeAReplacementRejoins() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      String former = plane.address("c2");
+      plane.node("c2").kill();
+      Plane.wipe(plane.folder("c2"));
+      plane.relocate("c2");
+      plane.start("c2");
+      plane.awaitWhole();
+
+      plane.node("c0").kill();
+      plane.startMisinformed("c0", "c2", former);
+
+      plane.awaitWhole();
+      assertThat(plane.admin.commit(Policies.TIGHT).getVersion()).isOne();
+    }
+  }
 }

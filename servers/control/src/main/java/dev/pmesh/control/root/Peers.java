@@ -1,6 +1,7 @@
 package dev.pmesh.control.root;
 
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.ProbeRequest;
@@ -12,6 +13,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +28,7 @@ final class Peers {
   private final Set<ManagedChannel> watched = ConcurrentHashMap.newKeySet();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
 
-  /** Where roots say that they are, for as long as they answer there and the roster lags. */
+  /** Where roots are said to be, for as long as they answer there and the roster lags. */
   private final Map<String, String> announced = new ConcurrentHashMap<>();
 
   private final Map<String, RootReport> reports = new ConcurrentHashMap<>();
@@ -101,7 +103,9 @@ final class Peers {
             (report, failure) -> {
               boolean news = false;
               if (failure != null) {
-                announced.remove(name, address);
+                if (!announced.remove(name, address)) {
+                  elsewhere(name, address).ifPresent(next -> announced.putIfAbsent(name, next));
+                }
                 news = reports.remove(name) != null;
                 if (news && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE) {
                   gone.add(address);
@@ -118,6 +122,16 @@ final class Peers {
                 onNews.run();
               }
             });
+  }
+
+  /** Where another's roster has a root. This one's flags may be from before a replacement. */
+  private Optional<String> elsewhere(String name, String silent) {
+    return reports.values().stream()
+        .filter(other -> !other.getSeat().getName().equals(name))
+        .flatMap(other -> Rosters.seat(other.getRoster(), name).stream())
+        .map(Seat::getAddress)
+        .filter(address -> !address.equals(silent))
+        .findAny();
   }
 
   /** A process that dies resets its connections, which is news long before the next probe. */
