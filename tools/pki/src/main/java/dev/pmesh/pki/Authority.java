@@ -182,10 +182,13 @@ public final class Authority {
     var draft = new JcaX509v2CRLBuilder(name(), since);
     serials.forEach(serial -> draft.addCRLEntry(serial, since, CRLReason.unspecified));
     try {
+      // By this, OpenSSL chooses among the lists of authorities that have one name.
+      draft.addExtension(Extension.authorityKeyIdentifier, false, keyIdentifier());
       byte[] der = draft.build(signer(key)).getEncoded();
       var list =
           SignedList.newBuilder()
               .setIssuer(issuer)
+              .setSigner(RevocationLists.signer(certificate))
               .setSize(serials.size())
               .setDer(ByteString.copyFrom(der));
       return RevocationLists.union(all, Revocations.newBuilder().addLists(list).build());

@@ -25,6 +25,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,6 +41,11 @@ public record RevokedClients(PostgresNode node) {
 
   /** The same lists, for the connections that this node makes. libpq reads it for each. */
   static final String FOR_LIBPQ = "revoked.pem";
+
+  private static final Pattern LISTS = Pattern.compile("(revoked-\\p{XDigit}+\\.pem)'$");
+
+  /** A keeper may start its server just as it hears of a revocation. */
+  private static final Object SETTING_LOCK = new Object();
 
   /**
    * Throws unless no holder of these certificates has a session or can get one. It does what it can
@@ -68,7 +76,9 @@ public record RevokedClients(PostgresNode node) {
       }
     }
     List<String> lacking =
-        Stream.concat(unlisted(all).stream(), RevocationLists.outdated(all).stream())
+        Stream.concat(
+                without(all, list -> RevocationLists.isWhole(list, all)).stream(),
+                RevocationLists.outdated(all).stream())
             .distinct()
             .toList();
     if (!lacking.isEmpty()) {
@@ -93,7 +103,7 @@ public record RevokedClients(PostgresNode node) {
   @CanIgnoreReturnValue
   private Optional<Path> store(Revocations all) throws IOException {
     Path conf = node.dir().resolve("conf");
-    if (!unlisted(all).isEmpty() && conf.resolve(SETTING).toFile().length() == 0) {
+    if (!without(all, list -> true).isEmpty() && conf.resolve(SETTING).toFile().length() == 0) {
       return Optional.empty();
     }
     Path lists = conf.resolve("revoked-" + Long.toHexString(RevocationLists.digest(all)) + ".pem");
@@ -102,15 +112,32 @@ public record RevokedClients(PostgresNode node) {
         all.getListsList().stream().map(RevokedClients::pem).collect(Collectors.joining());
     write(lists, text);
     write(conf.resolve(FOR_LIBPQ), text);
-    write(conf.resolve(SETTING), "ssl_crl_file = " + Settings.quote(lists.toString()) + "\n");
+    synchronized (SETTING_LOCK) {
+      write(conf.resolve(SETTING), setting(lists));
+    }
     return Optional.of(lists);
   }
 
-  private List<String> unlisted(Revocations all) {
+  /** Call it before each start. The setting has a whole path, and the folder may have moved. */
+  static void settleIn(Path conf) throws IOException {
+    synchronized (SETTING_LOCK) {
+      Path file = conf.resolve(SETTING);
+      Matcher lists = LISTS.matcher(Files.exists(file) ? Files.readString(file) : "");
+      write(file, lists.find() ? setting(conf.resolve(lists.group(1))) : "");
+    }
+  }
+
+  private static String setting(Path lists) {
+    return "ssl_crl_file = " + Settings.quote(lists.toString()) + "\n";
+  }
+
+  /** The authorities that have signed no such list. */
+  private List<String> without(Revocations all, Predicate<SignedList> such) {
     return authorities()
         .filter(
             authority ->
                 all.getListsList().stream()
+                    .filter(such)
                     .allMatch(list -> RevocationLists.verified(list, authority).isEmpty()))
         .map(authority -> RevocationLists.name(authority.getSubjectX500Principal()))
         .toList();

@@ -9,7 +9,6 @@ import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,11 +94,7 @@ final class Settings {
     set("ssl_key_file", dir.resolve("key.pem").toString());
     set("hba_file", Files.writeString(dir.resolve("pg_hba.conf"), ACCESS).toString());
     set("ident_file", Files.writeString(dir.resolve("pg_ident.conf"), IDENTITIES).toString());
-    Files.write(
-        dir.resolve(RevokedClients.SETTING),
-        new byte[0],
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
+    RevokedClients.settleIn(dir);
     String revoked = "include_if_exists " + quote(RevokedClients.SETTING);
     return Files.write(dir.resolve(FILE), Iterables.concat(lines(values), List.of(revoked)));
   }

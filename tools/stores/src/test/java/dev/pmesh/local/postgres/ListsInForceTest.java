@@ -17,11 +17,13 @@ import dev.pmesh.protocol.wire.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +61,20 @@ class ListsInForceTest {
   }
 
   @Test
+  void aServerWhoseFolderHasMovedStartsWithItsList() throws Exception {
+    PostgresNode before = node("db");
+    Credentials stolen = issue(Role.OPERATOR, "thief");
+    before.create();
+    new RevokedClients(before).shutOut(revoking(stolen));
+
+    Files.move(before.dir(), dir.resolve("data-moved"));
+    PostgresNode moved = node("moved");
+    try (Child server = moved.start()) {
+      assertThat(new Endpoint(HostAndPort.fromString(moved.address()), stolen).answers()).isFalse();
+    }
+  }
+
+  @Test
   void aStandbyNeitherFollowsNorCopiesNorAsksAServerWhoseCertificateIsRevoked() throws Exception {
     PostgresNode primary = node("db-a");
     PostgresNode standby = node("db-b");
@@ -86,6 +102,46 @@ class ListsInForceTest {
       assertThatThrownBy(() -> standby.cloneFrom(primary.address()))
           .isInstanceOf(IllegalStateException.class);
     }
+  }
+
+  @Test
+  void twoAuthoritiesOfOneNameEachHaveTheirOwnList() throws Exception {
+    Authority old = namesake("old");
+    Authority renewed = namesake("renewed");
+    Credentials store = old.issue(new Identity(Role.STORE, "db"), dir.resolve("db"));
+    Files.write(
+        store.caFile(),
+        Files.readAllBytes(dir.resolve("renewed/ca.pem")),
+        StandardOpenOption.APPEND);
+    Credentials stolen = old.issue(new Identity(Role.OPERATOR, "thief"), dir.resolve("thief"));
+    Revocations first = old.endorse(RevocationLists.of(stolen.certificate()));
+    PostgresNode node =
+        PostgresNode.of("db", dir.resolve("data"), "127.0.0.1", Ports.free(), store);
+    HostAndPort address = HostAndPort.fromString(node.address());
+    node.create();
+    try (Child server = node.start()) {
+      new RevokedClients(node).shutOut(renewed.endorse(first));
+
+      assertThat(new Endpoint(address, stolen).answers()).isFalse();
+      for (Authority issuer : List.of(old, renewed)) {
+        Path folder = Files.createTempDirectory(dir, "ops");
+        Files.copy(store.caFile(), folder.resolve("ca.pem"));
+        Credentials honest = issuer.issue(new Identity(Role.OPERATOR, "ops"), folder);
+        assertThat(new Endpoint(address, honest).answers()).isTrue();
+      }
+    }
+  }
+
+  private Authority namesake(String folder) throws IOException {
+    Path home = Files.createDirectory(dir.resolve(folder));
+    Programs.run(
+        List.of(
+            "sh",
+            "-c",
+            "cd \"$0\" && openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+                + " -subj /CN=one -keyout ca-key.pem -out ca.pem",
+            home.toString()));
+    return Authority.open(home);
   }
 
   private static void obey(PostgresNode node, Revocations all) throws IOException {

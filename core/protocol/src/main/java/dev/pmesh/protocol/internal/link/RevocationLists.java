@@ -51,6 +51,11 @@ public final class RevocationLists {
     return key(entry(certificate));
   }
 
+  /** Stands for an authority's key, as a renewed one often keeps its name. */
+  public static long signer(X509Certificate authority) {
+    return Hashing.sha256().hashBytes(authority.getPublicKey().getEncoded()).asLong();
+  }
+
   /** The serial numbers of one authority. */
   public static List<BigInteger> serials(Revocations all, String issuer) {
     return all.getCertificatesList().stream()
@@ -60,18 +65,21 @@ public final class RevocationLists {
   }
 
   /**
-   * All of the first, in its order, and what the second adds. Of two signed lists the longer stays.
+   * All of the first, in its order, and what the second adds. Of one key's signed lists the longer
+   * stays.
    */
   public static Revocations union(Revocations first, Revocations second) {
     Map<List<String>, Revocation> entries = new LinkedHashMap<>();
-    Map<String, SignedList> lists = new LinkedHashMap<>();
+    Map<List<?>, SignedList> lists = new LinkedHashMap<>();
     for (Revocations some : List.of(first, second)) {
       some.getCertificatesList()
           .forEach(
               entry -> entries.putIfAbsent(List.of(entry.getIssuer(), entry.getSerial()), entry));
       for (SignedList list : some.getListsList()) {
         lists.merge(
-            list.getIssuer(), list, (old, next) -> next.getSize() > old.getSize() ? next : old);
+            List.of(list.getIssuer(), list.getSigner()),
+            list,
+            (old, next) -> next.getSize() > old.getSize() ? next : old);
       }
     }
     return Revocations.newBuilder()
@@ -85,12 +93,21 @@ public final class RevocationLists {
     return union(first, second).equals(first);
   }
 
-  /** The authorities whose signed list lacks some of their revoked certificates. */
+  /** The authorities whose signed lists all lack some of their revoked certificates. */
   public static List<String> outdated(Revocations all) {
     return all.getListsList().stream()
-        .filter(list -> list.getSize() < serials(all, list.getIssuer()).size())
         .map(SignedList::getIssuer)
+        .distinct()
+        .filter(
+            issuer ->
+                all.getListsList().stream()
+                    .noneMatch(list -> list.getIssuer().equals(issuer) && isWhole(list, all)))
         .toList();
+  }
+
+  /** Whether it has every revoked certificate that names its issuer. */
+  public static boolean isWhole(SignedList list, Revocations all) {
+    return list.getSize() >= serials(all, list.getIssuer()).size();
   }
 
   /** The list as an X.509 CRL, if this authority has signed it. */
@@ -113,7 +130,11 @@ public final class RevocationLists {
     Set<Long> signed = new HashSet<>();
     for (SignedList list : all.getListsList()) {
       for (X509CRL crl :
-          authorities.stream().flatMap(one -> verified(list, one).stream()).limit(1).toList()) {
+          authorities.stream()
+              .filter(one -> list.getSigner() == 0 || list.getSigner() == signer(one))
+              .flatMap(one -> verified(list, one).stream())
+              .limit(1)
+              .toList()) {
         Set<? extends X509CRLEntry> entries =
             Objects.requireNonNullElse(crl.getRevokedCertificates(), Set.of());
         X500Principal issuer = crl.getIssuerX500Principal();
