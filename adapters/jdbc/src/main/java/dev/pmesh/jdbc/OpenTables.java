@@ -105,9 +105,12 @@ final class OpenTables {
   }
 
   /** Tells restored roots of the tables that are open, so that their fences judge those again. */
-  void noteAll(Registry registry) throws SQLException {
+  void noteForgotten(Registry registry) throws SQLException {
     for (Entry table : entries(TABLES + " WHERE open")) {
-      note(table, registry);
+      String key = OpenTable.prefixOf(schema.database()) + table.name;
+      if (registry.get(key).flatMap(OpenTable::decode).isEmpty()) {
+        note(table, registry);
+      }
     }
   }
 

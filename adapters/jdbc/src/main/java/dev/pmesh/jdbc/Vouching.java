@@ -133,11 +133,8 @@ public final class Vouching {
     if (rolledBack) {
       access.run(END_WAITS);
     }
-    RestoreToken token = new RestoreToken(control, database);
-    if (token.standing(access) == Standing.FORGOTTEN) {
-      new OpenTables(operator, found, control.policy().get()).noteAll(control.registry());
-    }
-    token.vouch(access, rolledBack);
+    new RestoreToken(control, database).vouch(access, rolledBack);
+    new OpenTables(operator, found, control.policy().get()).noteForgotten(control.registry());
   }
 
   private static AuditEvent decision(String who, String database, String what, Policy policy) {

@@ -151,6 +151,7 @@ public record HighWater(Control control, String database) {
       send(access, "cast_doubt", labels);
     }
     access.run("SELECT pmesh.distrust(?)", commits == Commits.MAY_BE_LOST);
+    new ReopenedTables(control, database).close(access);
   }
 
   /** Whether a guard has found a crash that nothing witnessed, and nobody has vouched since. */

@@ -29,7 +29,7 @@ public record Installation(String name, String stamp, long code) {
       SELECT 1 FROM pg_trigger WHERE tgrelid = to_regclass('pmesh.state') AND tgname = 'reload'
         AND has_table_privilege('public', tgrelid, 'SELECT')
         AND EXISTS (SELECT FROM pg_proc
-          WHERE proname = 'keep_log_quiet' AND pronamespace = to_regnamespace('pmesh'))""";
+          WHERE proname = 'shut_returned' AND pronamespace = to_regnamespace('pmesh'))""";
 
   /** Whether it has what a restore brings at its end, if the dump has grants. */
   public static boolean isWhole(Access access) throws SQLException {
