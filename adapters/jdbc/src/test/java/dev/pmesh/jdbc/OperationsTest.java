@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -66,6 +67,8 @@ class OperationsTest extends OnDatabase {
     }
     assertFails("55000", () -> site.ask("matcher", "SELECT id FROM notes"));
     assertThat(site.ask("app", "SELECT id FROM notes").rows()).isEmpty();
+    List<String> roles = site.admin("SELECT rolname FROM pg_roles WHERE rolname ~ 'm{20}'");
+    ExpectedFailure.of("long-name-keeps-role", () -> assertThat(roles).hasSize(1));
   }
 
   @Test
