@@ -44,6 +44,7 @@ abstract class OnEngine extends Fixtures {
         marketer:   {kind: sink, purposes: [ads]}
         visitor:    {kind: sink, purposes: [product]}
         model:      {kind: sink, purposes: [matchmaking]}
+        model_two:  {kind: sink, purposes: [matchmaking]}
         members:    {kind: table, carrier: true}
         "t_*":      {kind: table, carrier: true}
         "ads_*":    {kind: table, purposes: [ads]}
@@ -52,6 +53,7 @@ abstract class OnEngine extends Fixtures {
         matchmaker: [profile]
         marketer: []
         model: []
+        model_two: []
         members: [profile]
         members.faith: [religion]
         members.city: [location]

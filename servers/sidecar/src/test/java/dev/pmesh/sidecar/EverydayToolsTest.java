@@ -2,7 +2,6 @@ package dev.pmesh.sidecar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Fixtures;
 import java.nio.file.Path;
 import java.util.List;
@@ -252,7 +251,7 @@ class EverydayToolsTest extends Scenario {
   }
 
   @Test
-  void aFaithReachesAdsAsTheNameOfAColumn() throws Exception {
+  void aFaithDoesNotReachAdsAsTheNameOfAColumn() throws Exception {
     Rig.Running model =
         python(
             "model",
@@ -274,8 +273,6 @@ class EverydayToolsTest extends Scenario {
         """)
             .lines();
 
-    ExpectedFailure.of(
-        "plain-client-names-and-locks",
-        () -> assertThat(seen.toString()).doesNotContainIgnoringCase(faith));
+    assertThat(seen).containsExactly("[]").doesNotContain(faith);
   }
 }

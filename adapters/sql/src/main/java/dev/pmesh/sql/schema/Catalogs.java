@@ -140,9 +140,10 @@ final class Catalogs {
    * A member of a WITH clause that hides the catalog of that name. A view that prints definitions
    * is spelled out, to call the functions that print as with {@code public} on the path.
    */
-  static String screen(String name, Map<String, String> definitions) {
+  static String screen(String name, Map<String, String> definitions, HiddenTables hidden) {
     Printer printer = PRINTERS.get(name);
-    String query = SCREENS.get(name);
+    String schema = isStandard(name) ? "information_schema." : "pg_catalog.";
+    String query = SCREENS.getOrDefault(name, "* FROM " + schema + name);
     if (printer != null) {
       String definition =
           Objects.requireNonNull(definitions.get(printer.view)).replaceFirst(";$", "");
@@ -150,6 +151,10 @@ final class Catalogs {
           "* FROM (%s) v WHERE %s"
               .formatted(
                   PRINTING_CALL.matcher(definition).replaceAll("pmesh.$1"), printer.condition);
+    }
+    String condition = hidden.condition(name);
+    if (condition != null) {
+      query = "* FROM (SELECT " + query + ") s WHERE " + condition;
     }
     return Sql.quote(name) + " AS NOT MATERIALIZED (SELECT " + query + ")";
   }

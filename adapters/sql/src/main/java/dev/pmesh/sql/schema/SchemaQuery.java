@@ -29,14 +29,16 @@ public final class SchemaQuery {
   private static final String STANDARD = "information_schema";
 
   private final Tokens tokens;
+  private final HiddenTables hidden;
   private final Template template;
   private final Set<String> strangers = new TreeSet<>();
   private final Set<String> qualifiers = new TreeSet<>();
   private final Set<String> screens = new TreeSet<>();
   private boolean readsCatalogs;
 
-  private SchemaQuery(Tokens tokens) {
+  private SchemaQuery(Tokens tokens, HiddenTables hidden) {
     this.tokens = tokens;
+    this.hidden = hidden;
     this.template = new Template(tokens);
     for (int at = 0; at < tokens.size(); at++) {
       if (tokens.get(at).isName()) {
@@ -52,10 +54,15 @@ public final class SchemaQuery {
     if (tokens.size() > Limits.TOKENS || !tokens.is(tokens.afterWith(), "select")) {
       return Optional.empty();
     }
-    SchemaQuery query = new SchemaQuery(tokens);
+    SchemaQuery query = new SchemaQuery(tokens, HiddenTables.NONE);
     return query.readsCatalogs || query.asksAboutTheSession()
         ? Optional.of(query)
         : Optional.empty();
+  }
+
+  /** The same query, as if some tables were not there. */
+  public SchemaQuery without(HiddenTables tables) {
+    return new SchemaQuery(tokens, tables);
   }
 
   /** The names that are not known to be harmless. Most are columns, aliases and keywords. */
@@ -84,7 +91,7 @@ public final class SchemaQuery {
         screens.isEmpty()
             ? ""
             : screens.stream()
-                .map(name -> Catalogs.screen(name, definitions))
+                .map(name -> Catalogs.screen(name, definitions, hidden))
                 .collect(Collectors.joining(", ", "WITH ", " "));
     Sql.Builder out = Sql.builder().add(with + "SELECT * FROM (");
     template.print(new Span(0, tokens.size()), Rewrite.NONE, out);
@@ -134,7 +141,7 @@ public final class SchemaQuery {
 
   private void relation(Span span, String name) {
     readsCatalogs = true;
-    if (Catalogs.hasScreen(name)) {
+    if (Catalogs.hasScreen(name) || hidden.condition(name) != null) {
       screens.add(name);
       template.replace(span, Sql.quote(name));
     }

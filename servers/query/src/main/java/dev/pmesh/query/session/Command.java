@@ -8,6 +8,8 @@ import dev.pmesh.sql.schema.SchemaQuery;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ record Command(
     boolean brief,
     @Nullable Copy copy) {
   static final Command EMPTY = new Command(Kind.EMPTY, "", "", 0, false, null, false, null);
+
+  private static final Pattern MAY_LOCK = Pattern.compile("(?i)\\bfor\\b|advisory_");
 
   enum Kind {
     EMPTY,
@@ -120,6 +124,23 @@ record Command(
   /** Whether it may be a query that a driver sends by itself, as to look up a type. */
   boolean mayBeTheDriversOwn() {
     return kind == Kind.READ && label == null && SchemaQuery.of(tokens()).isPresent();
+  }
+
+  /** Whether it is a query that takes locks, which others can find taken. */
+  boolean mayLock() {
+    if (!MAY_LOCK.matcher(sql).find()) {
+      return false;
+    }
+    Tokens tokens = tokens();
+    return IntStream.range(0, tokens.size())
+        .anyMatch(
+            at ->
+                tokens.is(at, "for")
+                    ? Stream.of("update", "no", "share", "key")
+                        .anyMatch(word -> tokens.is(at + 1, word))
+                    : tokens.get(at).isName()
+                        && tokens.name(at).contains("advisory_")
+                        && tokens.is(at + 1, "("));
   }
 
   /** Whether it can have no row whatever is stored, as when Spark asks for a table's columns. */

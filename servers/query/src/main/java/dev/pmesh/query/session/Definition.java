@@ -1,6 +1,7 @@
 package dev.pmesh.query.session;
 
 import com.google.common.base.Ascii;
+import dev.pmesh.jdbc.internal.guard.OwnTables;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Span;
@@ -20,7 +21,6 @@ import java.util.Set;
  */
 record Definition(
     String action, String table, boolean lenient, List<Column> columns, List<String> key) {
-  private static final String PREFIX = "own_";
   private static final Set<String> CONSTRAINTS =
       Set.of(
           "not",
@@ -40,7 +40,7 @@ record Definition(
   static boolean is(Tokens tokens) {
     int at = namePlace(tokens);
     return tokens.get(at).isName()
-        && tokens.name(at).startsWith(PREFIX)
+        && tokens.name(at).startsWith(OwnTables.PREFIX)
         && tokens.find(new Span(0, tokens.size()), "as") == tokens.size();
   }
 
@@ -96,7 +96,7 @@ record Definition(
   }
 
   void requireOwnedBy(String client, Policy policy) throws SQLException {
-    String entry = PREFIX + client + "_*";
+    String entry = OwnTables.entryOf(client);
     if (!policy.rules().entryFor(table).equals(Optional.of(entry))) {
       throw new SQLException(
           "%s may create and drop only the tables %s, once the policy lists that as a destination"

@@ -24,6 +24,7 @@ import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.Write;
+import dev.pmesh.sql.schema.HiddenTables;
 import dev.pmesh.sql.schema.SchemaQuery;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -184,6 +185,20 @@ final class Plans {
     Entry entry = plan(analysis, effects, access);
     plans.put(sql, entry);
     return use(sql, entry);
+  }
+
+  /** For a query about the schema that has a plan already. */
+  Plan without(HiddenTables hidden, String sql, Access access) throws SQLException {
+    String key = hidden + "\0" + sql;
+    Entry entry = plans.getIfPresent(key);
+    if (entry == null) {
+      SchemaQuery query = Analyzer.aboutTheSchema(sql).orElseThrow().without(hidden);
+      Analyzer analyzer = new Analyzer(new Lookups(schema, access, table -> {}));
+      Effects none = new Effects(schema, access, analyzer, table -> {});
+      entry = plan(SchemaQueries.admit(query, access), none, access);
+      plans.put(key, entry);
+    }
+    return entry.plan;
   }
 
   private Entry plan(Analysis analysis, Effects effects, Access access) throws SQLException {

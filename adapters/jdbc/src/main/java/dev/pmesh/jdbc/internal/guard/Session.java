@@ -16,6 +16,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.schema.HiddenTables;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -91,7 +92,7 @@ final class Session {
   }
 
   VisibleSchema visibleSchema() throws SQLException {
-    return new VisibleSchema(physical.unwrap(BaseConnection.class));
+    return new VisibleSchema(physical.unwrap(BaseConnection.class), this::hiddenTables);
   }
 
   Transaction transaction() {
@@ -399,6 +400,17 @@ final class Session {
   }
 
   private Plan plan(Plans plans, String sql) throws SQLException {
+    Plan plan = planForAnybody(plans, sql);
+    HiddenTables hidden =
+        plan.analysis().kind() == Kind.SCHEMA_QUERY ? hiddenTables() : HiddenTables.NONE;
+    return hidden.isEmpty() ? plan : plans.without(hidden, sql, forLookups());
+  }
+
+  private HiddenTables hiddenTables() {
+    return OwnTables.ofOthersThan(readers.last().name(), gate.lastPolicy());
+  }
+
+  private Plan planForAnybody(Plans plans, String sql) throws SQLException {
     Plan cached = plans.cached(sql);
     if (cached != null) {
       return cached;

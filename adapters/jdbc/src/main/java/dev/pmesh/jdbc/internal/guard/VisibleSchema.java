@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.sql.schema.HiddenTables;
 import java.sql.Array;
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -26,8 +28,9 @@ import org.postgresql.jdbc.PgArray;
 import org.postgresql.util.PGobject;
 
 /** The driver's lists of a database's objects, as they would be had it never been enrolled. */
-record VisibleSchema(BaseConnection driver) {
+record VisibleSchema(BaseConnection driver, Supplier<HiddenTables> hiddenTables) {
   private static final String OWN_SCHEMA = "pmesh";
+  private static final List<String> NAMES_A_TABLE = List.of("TABLE_NAME", "TYPE_NAME");
   private static final List<String> NAME_TYPES =
       List.of("regclass", "regtype", "regproc", "_regclass", "_regtype", "_regproc");
 
@@ -103,14 +106,18 @@ record VisibleSchema(BaseConnection driver) {
         int type = driver.getTypeInfo().getPGType(columns.getColumnTypeName(i + 1));
         fields[i] = new Field(columns.getColumnLabel(i + 1), type);
       }
+      HiddenTables unlisted = hiddenTables.get();
       List<Tuple> kept = new ArrayList<>();
       while (found.next()) {
         byte[] @Nullable [] row = new byte[fields.length][];
         boolean own = false;
+        String schema = null;
         for (int i = 0; i < fields.length; i++) {
           String name = Ascii.toUpperCase(fields[i].getColumnLabel());
           String value = found.getString(i + 1);
           own |= name.endsWith("_SCHEM") && OWN_SCHEMA.equals(value);
+          schema = name.endsWith("_SCHEM") ? value : schema;
+          own |= value != null && NAMES_A_TABLE.contains(name) && unlisted.hides(schema, value);
           own |= name.equals("COLUMN_NAME") && StoredLabel.COLUMN.equals(value);
           if (name.equals("ORDINAL_POSITION") && !hidden.isEmpty()) {
             int position = found.getInt(i + 1);

@@ -1,0 +1,116 @@
+package dev.pmesh.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.jdbc.GuardedDataSource;
+import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.protocol.tls.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a plain client leaves in the warehouse beside rows: names and locks. */
+class PlainTracesTest extends OnEngine {
+  private static final String COLUMNS = "SELECT column_name FROM information_schema.columns";
+
+  @BeforeEach
+  void nameATableAfterAFaith() throws SQLException {
+    mesh.apply(
+        POLICY.replace(
+            "sources:",
+            """
+              "own_model_*": {kind: table, purposes: [matchmaking]}
+              "own_model_two_*": {kind: table, purposes: [matchmaking]}
+            sources:"""));
+    assertThat(ask("model", "SELECT faith FROM members WHERE id = 1")).containsExactly("quaker");
+    ask("model", "CREATE TABLE IF NOT EXISTS own_model_quaker (quaker int PRIMARY KEY)");
+    ask("model", "CREATE TABLE IF NOT EXISTS own_model_scores (quaker int)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "relname FROM pg_class WHERE relname <> 'quakers' AND relname <> 'some_quakers'",
+        "attname FROM pg_catalog.pg_attribute",
+        "typname FROM pg_type WHERE typname !~ 'quakers'",
+        "conname FROM pg_constraint",
+        "indexrelid::regclass FROM pg_index",
+        "polrelid::regclass FROM pg_policy",
+        "refobjid::regclass FROM pg_depend WHERE refobjid::regclass::text ~ 'own_'",
+        "description FROM pg_description",
+        "tablename FROM pg_tables",
+        "indexdef FROM pg_indexes",
+        "column_name FROM information_schema.columns",
+        "table_name FROM information_schema.tables WHERE table_type = 'BASE TABLE'",
+        "constraint_name FROM information_schema.table_constraints",
+        "column_name FROM information_schema.key_column_usage"
+      })
+  void onlyItsMakerFindsATableListed(String query) throws SQLException {
+    List<String> ofMaker = ask("model", "SELECT " + query);
+    assertThat(ofMaker).anyMatch(row -> row.contains("quaker"));
+    assertThat(ask("marketer", "SELECT " + query))
+        .noneMatch(row -> row.contains("quaker"))
+        .containsAll(ofMaker.stream().filter(row -> row.contains("members")).toList());
+  }
+
+  @Test
+  void alsoIfOneClientsNameBeginsWithAnothers() throws SQLException {
+    ask("model_two", "CREATE TABLE own_model_two_a (second int)");
+    assertThat(ask("model", COLUMNS)).contains("quaker").doesNotContain("second");
+    assertThat(ask("model_two", COLUMNS)).contains("second").doesNotContain("quaker");
+    assertThat(ask("model_two", "SELECT count(*) FROM own_model_quaker")).containsExactly("0");
+  }
+
+  @Test
+  void norDoesAServicesDriverListIt() throws SQLException {
+    var plain =
+        Postgres.dataSource(
+            List.of(warehouse.address()), mesh.credentials(Role.SERVICE, "targeter"));
+    try (var guarded = new GuardedDataSource(mesh.enforcer("targeter"), plain);
+        Connection ads = guarded.getConnection()) {
+      assertThat(rows(ads.getMetaData().getColumns(null, "public", "%", "%")))
+          .anyMatch(row -> row.contains("ads_picks"))
+          .noneMatch(row -> row.contains("own_model"));
+    }
+  }
+
+  @Test
+  void whoeverNamesTheTableLearnsNothingOfItsColumns() throws SQLException {
+    try (Connection ads = connect("marketer");
+        Statement query = ads.createStatement()) {
+      String column =
+          query.executeQuery("SELECT * FROM own_model_scores").getMetaData().getColumnName(1);
+      ExpectedFailure.of(
+          "plain-client-names-and-locks", () -> assertThat(column).isNotEqualTo("quaker"));
+    }
+  }
+
+  @Test
+  void aLockHasTheLabelOfAllThatItsHolderWasSent() throws SQLException {
+    ask("matchmaker", "INSERT INTO t_clicks VALUES (1, 'a')");
+    for (String holder : List.of("matchmaker", "model")) {
+      try (Connection holding = connect(holder)) {
+        holding.setAutoCommit(false);
+        run(holding, "SELECT pg_advisory_xact_lock(7)");
+        run(holding, "SELECT id FROM t_clicks WHERE id = 1 FOR UPDATE");
+        String free = "SELECT pg_try_advisory_xact_lock(7)";
+        String skipping = "SELECT id FROM t_clicks WHERE id = 1 FOR UPDATE SKIP LOCKED";
+        if (holder.equals("matchmaker")) {
+          assertThat(ask("marketer", free)).containsExactly("f");
+          assertThat(ask("marketer", skipping)).isEmpty();
+        } else {
+          assertThatThrownBy(() -> ask("marketer", free)).hasMessageContaining("blocked");
+          assertThatThrownBy(() -> ask("marketer", skipping)).hasMessageContaining("blocked");
+        }
+        holding.rollback();
+      }
+    }
+  }
+}
