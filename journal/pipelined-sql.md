@@ -89,6 +89,8 @@ The lease's renewals show when it has recovered, so no caller's read is spent on
 
 A busy standby has never replayed all that it has received, so nearly every read took the third round trip. The reads now follow that last question in the same packet, and their answers are dropped if it shows too little. That was not timed.
 
+An answer also [waits for the primary to show as much](bugs/standby-read-goes-back.md), which puts that machine back in the path whenever there are writes.
+
 **Why not always?** On a tenth of the fleet, primaries are 75% busy and standbys 15%. But a client there has about 1.3 reads for a shard in each round trip. So each read would cost it three packets in place of one, on machines that are as busy as the primaries.
 That is arithmetic, and was not run. It would pay from about ten reads a round trip. To use a standby's cores, put another shard's primary on its machine.
 

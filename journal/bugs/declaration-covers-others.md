@@ -8,8 +8,9 @@
 
 **Fix.** The migration's own transaction opens its columns, in `pmesh.follow_own`, and only if its session presents the declaration. A retyping gets there by its tripwire, and `OperatorSessions` before each commit. `Loader.end` opens nothing.
 
-**Left.** No code runs when triggers are disabled, so any live declaration for a table still covers writes that were made while they were off.
+**The second fix.** Any live declaration also covered writes that were made while a table's triggers were disabled. Row security still runs then. So it turns away an operator who presents none of that table's live declarations (`pmesh.require_declared`).
+A role with `BYPASSRLS` passes that, as it does all else.
 
 **Cost.** Under `pmesh sql write`, a column that is added with values, or loses its expression, needs a vouch, since nothing runs in that transaction.
 
-**Test.** `OwnersMigrationsTest.aDeclarationCoversOnlyTheSessionsThatPresentIt`.
+**Test.** `OwnersMigrationsTest.aDeclarationCoversOnlyTheSessionsThatPresentIt` and `alsoWhileTheTriggersAreOff`.

@@ -37,5 +37,7 @@ And a transaction above `READ COMMITTED` whose snapshot is older than an erasure
 A whole dump now brings no table back open. The schema has a materialized view, which a restore refreshes last of all, and that closes them. One under `subjects` opens again only after its erasures are repeated. So a dump undoes no tightening either.
 Old clients are turned away from the restore until `sql enrol`. The test is `OldClientsTest.aDumpBringsNoTableBackOpenBeforeItsErasuresAreRepeated`.
 
-**Still open** are one table's dump, a copy of the files, and the time that a restore takes. One table's dump has nothing that runs after its own row security is back. A tripwire in a policy would run before or after that by the order of names, and could record it wrongly.
+A copy of the files is [closed by the first guard or vouch](base-backup-reopens-table.md) that meets it.
+
+**Still open** are one table's dump, a copy of the files until then, and the time that a restore takes. One table's dump has nothing that runs after its own row security is back. A tripwire in a policy would run before or after that by the order of names, and could record it wrongly.
 A copy of the files runs nothing. To keep every table under `subjects` closed would end all three, and also any erasure during an adoption. `OpenAdoptionBugsTest` shows the first.

@@ -8,6 +8,6 @@
 
 **Fix.** Past its deadline of a second it can only fail. So if it becomes forbidden and still waits for a lock then, it leaves the fence. It later fails that deadline, and is checked anew.
 
-**Cost.** The fence still waits a second. Behind a pooler the guard cannot see the wait, and nothing has changed.
+**Cost.** The fence still waits a second. Behind a pooler the guard cannot see the wait. But each transaction there begins with settings, so a lock timeout goes with those, and the write then runs as a transaction.
 
-**Test.** `WaitingWritesTest.aWriteThatWaitsForItsTableHoldsUpNoTightening`.
+**Test.** `WaitingWritesTest.aWriteThatWaitsForItsTableHoldsUpNoTightening`, and the same in `PoolerTest`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** That service still cannot use a database.
 
-**Test.** `OperationsTest.aServiceWithANameTooLongForARoleKeepsNoOtherFromBeingShutOut`, in the JDBC module.
+**Test.** `OperationsTest.aServiceWithANameTooLongForARoleKeepsNoOtherFromBeingShutOut`, in the JDBC module. Its last step, that such a service has a role, is expected to fail: PostgreSQL cuts a login at 63 bytes, and the certificate must match it.

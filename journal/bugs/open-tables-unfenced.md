@@ -18,8 +18,10 @@ If one is forbidden, the change is in force and the command fails, naming the ta
 
 **A wrong guess.** The first version asked the compiled policy about consent. Only a policy in force knows of that, so nothing was ever forbidden.
 
-**Left.** A table that an earlier release opened, or whose note a restore of the roots has lost, is known only after the next enrolment.
+A vouch, which is due after each restore of the roots, notes the open tables that they have forgotten.
+
+**Left.** Between that restore, or the roots' upgrade, and the vouch or enrolment that guards wait for, a fence misses such a table. The roots have no login to any database, and a backup from before the sink has no trace of it.
 
 **Cost.** The last step of an adoption exits with 1 until `sql enrol` has run. So does a withdrawal meanwhile if that sink needs consent, though it is in force. Opening a table takes two writes to the roots.
 
-**Test.** `OwnersCommandsTest`, `AdoptionTest` and `OldClientsTest.aTableOfMembersIsNotOpenToASinkThatNeedsTheirConsent`.
+**Test.** `OwnersCommandsTest`, `AdoptionTest`, and in `OldClientsTest` `aTableOfMembersIsNotOpenToASinkThatNeedsTheirConsent` and `aVouchTellsRestoredRootsOfAnOpenTable`.

@@ -4,16 +4,22 @@
 
 **How it showed.** A plain client read a faith and put it into the name of a column of its own table. Ads listed the schema and read it.
 
-**Cause.** Names are in the catalog, which has no labels.
+Its locking queries had no label either, so ads learnt what a lock's holder had read from finding the lock taken.
 
-## Open
+**Cause.** Names are in the catalog, which has no labels. And a plain client's label was taken in only for its writes.
 
-Three fixes were weighed, and none was built.
+**Fix.** A query that locks gets its client's label, as a write does. An own table is listed only to its maker: queries about the schema and the driver's metadata leave it out for all others.
+Its floor is the maker's label, which another reader needs for any read or description of it.
 
-| Fix | Why not |
+| Not taken | Why |
 | --- | --- |
-| Store the client's label with its names, for each query about the schema to carry | Drivers and tools send those unasked. After a model's first table, no tool of ads would work. |
+| Have each query about the schema carry the labels of the names | Drivers and tools send those unasked. After a model's first table, no tool of ads would work. |
 | Let only a client that has been sent nothing secret make tables | Own tables are for storing what was computed from such data. |
-| Hide other clients' own tables | It is the right one. But about twenty catalogs and functions give a name by its id, and an error tells whether a guessed name exists. It needs a schema or a database for each client. |
+| Store such tables under names that mean nothing | It would close the rest too, but every statement, error and catalog would need them translated. |
 
-**Test.** `EverydayToolsTest`, expected to fail.
+**Cost.** A plain client with no entry in `sources` cannot lock. A tool that looks a table up before it reads it does not find another client's own. A policy with no `own_*` entry changes no query.
+
+**Left.** A table that `CREATE TABLE AS` makes under another name is listed to all. To hide those would hide every shared result from colleagues.
+A client that guesses an own table's name or id learns whether it is right, and an id gives the name. A lock that a view or function takes has no label of a plain client's.
+
+**Test.** `PlainTracesTest`, whose case for `CREATE TABLE AS` is expected to fail, and `EverydayToolsTest.aFaithDoesNotReachAdsAsTheNameOfAColumn`.
