@@ -2,6 +2,7 @@ package dev.pmesh.weaver.files;
 
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
@@ -13,6 +14,7 @@ import dev.pmesh.weaver.runtime.Weaving;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.CopyOption;
@@ -53,6 +55,9 @@ public final class FileNameWeaving implements Weaving {
     weaver.advise(
         provider, namedOneOf("copy", "move", "createLink", "createSymbolicLink"), Pair.class);
     weaver.advise(provider, named("createDirectory"), Folder.class);
+    weaver.advise(
+        "java.nio.file.Files", named("copy").and(takesArgument(0, InputStream.class)), Again.class);
+    weaver.advise("java.nio.file.CopyMoveHelper", named("copyToForeignTarget"), Again.class);
     // Loading a class may open a file, so this advice must have its classes beforehand.
     Copying.UNDER_WAY.remove();
     weaver.advise("sun.nio.fs.UnixNativeDispatcher", named("open"), Copying.class);
@@ -120,7 +125,8 @@ public final class FileNameWeaving implements Weaving {
    */
   private static Begun begin(boolean moves, String source, Supplier<String> target)
       throws IOException {
-    Label held = Contents.labelUnder(source);
+    Label chosen = Names.ofLinksTo(new File(source).getParentFile());
+    Label held = Contents.labelUnder(source).join(chosen);
     checkChange(moves, held, source, target.get());
     if (!Exits.everGuarded()) {
       return new Begun(held, null);
@@ -133,7 +139,7 @@ public final class FileNameWeaving implements Weaving {
       if (!held.covers(now)) {
         checkChange(moves, now, source, target.get());
       }
-      Contents.stampAll(source, ofTheChoice(target.get()));
+      Contents.stampAll(source, ofTheChoice(target.get()).join(chosen));
       passed = true;
       return new Begun(now, change);
     } finally {
@@ -280,6 +286,14 @@ public final class FileNameWeaving implements Weaving {
     }
   }
 
+  /** These replace a file by deleting it first. */
+  static final class Again extends Naming {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Runnable enter(@Advice.Argument(1) Path target) throws IOException {
+      return Names.expectAgain(target);
+    }
+  }
+
   /** A link is named first, and a copy last. */
   static final class Pair {
     /** Gives the arrival, the change of names and the new name that it has begun, if any. */
@@ -305,7 +319,7 @@ public final class FileNameWeaving implements Weaving {
           }
         }
         case "copy" -> {
-          held = Contents.labelOf(first.toString());
+          held = Contents.labelOf(first.toString()).join(Names.ofLinksTo(first.toFile()));
           checkNewName(held, second, null);
           held = held.join(ofTheChoice(second.toString()));
         }

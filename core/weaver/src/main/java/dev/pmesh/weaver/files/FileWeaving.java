@@ -50,7 +50,8 @@ public final class FileWeaving implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     // Loading a class reads a file, so this advice must have its classes beforehand.
-    boolean unused = Contents.anyLabel() || Read.mayHoldClasses("");
+    boolean unused = Contents.anyLabel();
+    CodeFiles.prepare();
     for (String reader :
         List.of(
             "java.io.FileInputStream", "java.io.RandomAccessFile", "sun.nio.ch.FileChannelImpl")) {
@@ -91,7 +92,7 @@ public final class FileWeaving implements Weaving {
         @Advice.FieldValue("path") @Nullable String path)
         throws IOException {
       return !Contents.anyLabel()
-              || (path != null && mayHoldClasses(path))
+              || (path != null && CodeFiles.isNamedAsOne(path))
               || Places.now() == null
               || Pass.current() != null
           ? null
@@ -137,19 +138,17 @@ public final class FileWeaving implements Weaving {
     }
 
     /**
-     * Whether it is named as code is, and no service has given it a label. Then the advice loads no
-     * class, which would move the position of the loader's own read.
+     * Whether it is code, and no service has given it a label. Then the advice loads no class,
+     * which would move the position of the loader's own read.
      */
     private static boolean isCode(FileDescriptor descriptor, String path) throws IOException {
-      if (!mayHoldClasses(path)) {
+      if (!CodeFiles.isNamedAsOne(path)) {
         return false;
       }
       Label stamp = StoredLabel.findAgain(descriptor);
-      return descriptor.valid() && (stamp == null || Exits.isPublic(stamp));
-    }
-
-    private static boolean mayHoldClasses(String path) {
-      return path.endsWith(".jar") || path.endsWith(".class") || path.endsWith(".war");
+      return descriptor.valid()
+          && (stamp == null || Exits.isPublic(stamp))
+          && CodeFiles.isOneOrUnplaced(descriptor, path);
     }
   }
 

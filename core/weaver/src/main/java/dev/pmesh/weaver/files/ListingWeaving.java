@@ -8,6 +8,7 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import com.google.auto.service.AutoService;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
@@ -18,9 +19,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.NotLinkException;
 import java.nio.file.Path;
 import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
@@ -43,6 +41,11 @@ public final class ListingWeaving implements Weaving {
     weaver.advise("sun.nio.fs.UnixDirectoryStream", isConstructor(), Filter.class);
     weaver.advise("sun.nio.fs.UnixPath", named("toRealPath"), Resolve.class);
     weaver.advise("java.io.File", named("getCanonicalPath"), Resolve.class);
+    for (String stream : List.of("FileInputStream", "FileOutputStream", "RandomAccessFile")) {
+      weaver.advise("java.io." + stream, named("open"), Follow.class);
+    }
+    weaver.advise("sun.nio.fs.UnixNativeDispatcher", namedOneOf("open", "opendir"), Follow.class);
+    weaver.advise("java.util.zip.ZipFile$Source", named("get"), Follow.class);
     weaver.advise("sun.nio.fs.AbstractWatchKey", named("pollEvents"), Events.class);
     weaver.advise(
         "sun.nio.fs.UnixUserDefinedFileAttributeView",
@@ -83,9 +86,38 @@ public final class ListingWeaving implements Weaving {
                 .anyMatch(type -> Author.of(type) == Author.PLUMBING || Family.LAUNCHED.has(type)));
   }
 
+  private static void showLinksTo(File path) throws IOException {
+    Label label = Names.ofLinksTo(path);
+    if (!Exits.isPublic(label) && !isForTheMesh()) {
+      Contents.gain(label, ORIGIN);
+    }
+  }
+
+  /** What is opened tells where the links on its path lead. They may change during the call. */
+  static final class Follow {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) Object path) {
+      String name = path.toString();
+      if (!Exits.everGuarded() || CodeFiles.isBeingLoaded(name) || Pass.current() != null) {
+        return;
+      }
+      try {
+        showLinksTo(new File(name));
+      } catch (IOException damaged) {
+        throw new UncheckedIOException(damaged);
+      }
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Argument(0) Object path) {
+      enter(path);
+    }
+  }
+
   static final class All {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This File folder, @Advice.Return String @Nullable [] names) {
+      Follow.enter(folder);
       for (int i = 0; names != null && i < names.length; i++) {
         show(new File(folder, names[i]));
       }
@@ -119,9 +151,6 @@ public final class ListingWeaving implements Weaving {
 
   /** A real path tells where each link on the way leads, and names that its asker did not give. */
   static final class Resolve {
-    /** As many as Linux follows. */
-    private static final int MAX_LINKS = 40;
-
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object given, @Advice.Return Object real) throws IOException {
       if (!Exits.everGuarded()) {
@@ -131,29 +160,13 @@ public final class ListingWeaving implements Weaving {
       if (asked.getPath().equals(real.toString()) || isForTheMesh()) {
         return;
       }
-      try {
-        showLinksIn(asked, MAX_LINKS);
-      } catch (NoSuchFileException | NotLinkException changedMeanwhile) {
-        Contents.gain(Places.labelOf(asked.getPath()), ORIGIN);
-      }
+      showLinksTo(asked);
       List<String> known = Splitter.on(File.separatorChar).splitToList(asked.getPath());
       for (File part = new File(real.toString()); part != null; part = part.getParentFile()) {
         if (!known.contains(part.getName()) && part.exists()) {
           show(part);
         }
       }
-    }
-
-    /** To read a link shows it. Gives how many more may be followed. */
-    private static int showLinksIn(File path, int most) throws IOException {
-      int left = most;
-      for (File part = path; part != null && left > 0; part = part.getParentFile()) {
-        if (Names.isALink(part)) {
-          Path link = part.toPath();
-          left = showLinksIn(link.resolveSibling(Files.readSymbolicLink(link)).toFile(), left - 1);
-        }
-      }
-      return left;
     }
   }
 

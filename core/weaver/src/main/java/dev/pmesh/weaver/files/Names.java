@@ -7,8 +7,14 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotLinkException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,8 +29,11 @@ final class Names {
   private static final String OWN = "name";
   private static final String LINKS = "links";
 
-  /** Names on their way into a folder that takes no attribute for them. */
-  private static final Set<Coming> UNSTORED = ConcurrentHashMap.newKeySet();
+  /** As many as Linux follows. */
+  private static final int MAX_LINKS = 40;
+
+  /** The names that this process is making. */
+  private static final Set<Coming> COMING = ConcurrentHashMap.newKeySet();
 
   /** By canonical path, for all names in a folder whose files take no attributes. */
   private static final Map<String, Label> OF_FOLDERS = new ConcurrentHashMap<>();
@@ -63,11 +72,21 @@ final class Names {
     return Exits.isPublic(kept) ? null : expect(file, kept);
   }
 
+  /** As {@link #expect}, for a call that deletes the file and makes another under its name. */
+  static @Nullable Runnable expectAgain(Path path) throws IOException {
+    if (!Exits.everGuarded() || path.getFileSystem() != FileSystems.getDefault()) {
+      return null;
+    }
+    File file = path.toFile().getAbsoluteFile();
+    Label kept = file.exists() || isALink(file) ? labelOf(file) : Label.PUBLIC;
+    return Exits.isPublic(kept) ? null : expect(file, kept);
+  }
+
   private static Runnable expect(File file, Label label) {
     Coming name = new Coming(file, label);
-    if (!stores(whileComing(file), name.label)) {
-      UNSTORED.add(name);
-    }
+    // Two calls may be making one name, and the first to end clears what both have stored.
+    COMING.add(name);
+    boolean unused = stores(whileComing(file), name.label);
     return name;
   }
 
@@ -80,6 +99,11 @@ final class Names {
       this.label = label;
     }
 
+    boolean is(File other) {
+      return file.getName().equals(other.getName())
+          && Contents.key(folder(file)).equals(Contents.key(folder(other)));
+    }
+
     @Override
     public void run() {
       boolean link = isALink(file);
@@ -89,7 +113,7 @@ final class Names {
         OF_FOLDERS.merge(Contents.key(folder(file)), label, Label::join);
       }
       whileComing(file).clear();
-      UNSTORED.remove(this);
+      COMING.remove(this);
     }
   }
 
@@ -105,8 +129,8 @@ final class Names {
   static Label labelOf(File entry) throws IOException {
     File file = entry.getAbsoluteFile();
     Label all = orPublic(whileComing(file).find());
-    for (Coming name : UNSTORED) {
-      all = name.file.getName().equals(file.getName()) ? all.join(name.label) : all;
+    for (Coming name : COMING) {
+      all = name.is(file) ? all.join(name.label) : all;
     }
     all = all.join(orPublic(StoredLabel.of(file.getPath()).ofIts(OWN).find()));
     Label ofLinks = ofFolder(file, LINKS).find();
@@ -120,6 +144,36 @@ final class Names {
     return Places.now() == null || file.exists() || isALink(file)
         ? all
         : all.join(orPublic(Places.labelOf(file.getPath())));
+  }
+
+  /** The label of the symbolic links that a path leads through. Data may have chosen their ends. */
+  static Label ofLinksTo(@Nullable File path) throws IOException {
+    Label all = Label.PUBLIC;
+    if (path != null && Exits.everGuarded()) {
+      List<File> links = new ArrayList<>();
+      try {
+        findLinks(path.getAbsoluteFile(), links);
+      } catch (NoSuchFileException | NotLinkException changedMeanwhile) {
+        all = orPublic(Places.labelOf(path.getPath()));
+      }
+      for (File link : links) {
+        all = all.join(labelOf(link));
+      }
+    }
+    return all;
+  }
+
+  private static void findLinks(File path, List<File> found) throws IOException {
+    if (path.getPath().startsWith("/proc/")) {
+      return;
+    }
+    for (File part = path; part != null && found.size() < MAX_LINKS; part = part.getParentFile()) {
+      if (isALink(part)) {
+        found.add(part);
+        Path link = part.toPath();
+        findLinks(link.resolveSibling(Files.readSymbolicLink(link)).toFile(), found);
+      }
+    }
   }
 
   private static Label orPublic(@Nullable Label label) {

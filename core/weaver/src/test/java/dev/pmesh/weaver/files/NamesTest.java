@@ -10,7 +10,9 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.File;
 import java.io.FileOutputStream;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,10 +136,13 @@ class NamesTest {
   @Test
   void aNameKeepsItsLabelWhenItsFileIsReplaced() throws Exception {
     Path other = dir.resolve("other");
+    Path ofTheJdk = Path.of(URI.create("jrt:/java.base/java/lang/Void.class"));
     List<Use> replacers =
         List.of(
             name -> Files.copy(other, name, REPLACE_EXISTING),
             name -> Files.move(other, name, REPLACE_EXISTING),
+            name -> Files.copy(InputStream.nullInputStream(), name, REPLACE_EXISTING),
+            name -> Files.copy(ofTheJdk, name, REPLACE_EXISTING),
             name -> other.toFile().renameTo(name.toFile()));
     for (Use replace : replacers) {
       for (boolean labelled : List.of(true, false)) {

@@ -99,14 +99,4 @@ class OpenBugsTest {
       ExpectedFailure.of("K63", () -> assertThat(refusal).isNull());
     }
   }
-
-  @Test
-  void aProgramsFileThatIsNamedAsCodeIs() throws Exception {
-    Path export = dir.resolve("listed.jar");
-    String script = "printf " + FAITH + " > \"$0\"";
-    app.inPublic(() -> new ProcessBuilder("sh", "-c", script, "" + export).start().waitFor());
-    Label read = app.labelAfter(() -> assertThat(Files.readString(export)).isEqualTo(FAITH));
-    ExpectedFailure.of(
-        "file-without-attributes", () -> assertThat(read).isNotEqualTo(Label.PUBLIC));
-  }
 }

@@ -6,11 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.FileInputStream;
+import java.io.RandomAccessFile;
 import java.lang.reflect.Field;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,12 +121,72 @@ class StampsTest {
 
   @Test
   void soHasOneThatIsReadThroughALinkThatDataChose() throws Exception {
-    Path template = dir.resolve("template");
-    Path now = dir.resolve("now");
-    app.inPublic(() -> Files.writeString(template, FAITH));
-    app.withFaith(() -> Files.createSymbolicLink(now, template));
-    Label read = app.labelAfter(() -> assertThat(Files.readString(now)).isEqualTo(FAITH));
-    ExpectedFailure.of("chosen-link-unlabelled", () -> assertThat(read).isNotEqualTo(Label.PUBLIC));
+    Path template = Files.createDirectory(dir.resolve("templates")).resolve("page.zip");
+    app.inPublic(() -> zip(template));
+    for (boolean labelled : List.of(true, false)) {
+      Path links = Files.createTempDirectory(dir, "");
+      Path folder = links.resolve("folder");
+      Path file = links.resolve("file");
+      GuardedProcess.Step link =
+          () -> {
+            Files.createSymbolicLink(folder, template.getParent());
+            Files.createSymbolicLink(file, template);
+          };
+      if (labelled) {
+        app.withFaith(link);
+      } else {
+        app.inPublic(link);
+      }
+      Path onward = Files.createSymbolicLink(dir.resolve("onward" + labelled), file);
+      Label expected = labelled ? app.mesh.label("religion") : Label.PUBLIC;
+      for (Path now : List.of(file, folder.resolve("page.zip"), onward)) {
+        Path copy = Files.createTempDirectory(dir, "").resolve("copy");
+        app.labelAfter(() -> Files.copy(now, copy));
+        List<GuardedProcess.Step> reads =
+            List.of(
+                () -> Files.readAllBytes(now),
+                () -> new FileInputStream(now.toFile()).close(),
+                () -> new RandomAccessFile(now.toFile(), "r").close(),
+                () -> AsynchronousFileChannel.open(now).close(),
+                () -> new ZipFile(now.toFile()).close(),
+                () -> folder.toFile().list(),
+                () -> Files.list(folder).close(),
+                () -> Files.readAllBytes(copy));
+        try (ZipFile shared = new ZipFile(template.toFile())) {
+          for (GuardedProcess.Step read : reads) {
+            assertThat(app.labelAfter(read)).as("read %s", reads.indexOf(read)).isEqualTo(expected);
+          }
+        }
+      }
+    }
+    assertThat(app.labelAfter(() -> Files.readAllBytes(template))).isEqualTo(Label.PUBLIC);
+  }
+
+  @Test
+  void aProgramsFileThatIsNamedAsCodeIsPublicOnlyIfItIsLoaded(@TempDir Path elsewhere)
+      throws Exception {
+    String name = Elsewhere.class.getName();
+    String entry = name.replace('.', '/') + ".class";
+    Path built = elsewhere.resolve("built");
+    try (var out = new ZipOutputStream(Files.newOutputStream(built));
+        var code = ClassLoader.getSystemResourceAsStream(entry)) {
+      out.putNextEntry(new ZipEntry(entry));
+      code.transferTo(out);
+    }
+    for (String file : List.of("export.jar", "export.war", "export.class", "plugin.jar")) {
+      app.labelAfter(
+          () -> new ProcessBuilder("cp", "" + built, dir + "/" + file).start().waitFor());
+      assertThat(app.labelAfter(() -> Files.readAllBytes(dir.resolve(file))))
+          .isNotEqualTo(Label.PUBLIC);
+    }
+    assertThat(app.labelAfter(() -> new ZipFile(dir + "/export.jar").close()))
+        .isNotEqualTo(Label.PUBLIC);
+    URL[] plugin = {dir.resolve("plugin.jar").toUri().toURL()};
+    try (var loader = new URLClassLoader(plugin, null)) {
+      assertThat(app.labelAfter(() -> loader.loadClass(name))).isEqualTo(Label.PUBLIC);
+      assertThat(app.labelAfter(() -> loader.getResourceAsStream(entry).readAllBytes()))
+          .isEqualTo(Label.PUBLIC);
+    }
   }
 
   @Test
