@@ -1,4 +1,6 @@
 package oracle.tidewell;
 
 /** An application whose package begins as that of a database's driver does. */
-public final class Horoscopes {}
+public final class Horoscopes {
+  public String faith = "";
+}

@@ -54,7 +54,11 @@ public enum Author {
 
   /** A lambda or a proxy counts as the class that it is named after. */
   static boolean isWoven(Class<?> type) {
-    return Treatment.of(Splitter.on("$$").splitToList(type.getName()).get(0)) == Treatment.WOVEN;
+    return Treatment.of(namesake(type)) == Treatment.WOVEN;
+  }
+
+  private static String namesake(Class<?> type) {
+    return Splitter.on("$$").splitToList(type.getName()).get(0);
   }
 
   /** Takes the class's jar and top package for the application's. */
@@ -107,7 +111,7 @@ public enum Author {
 
   static Author workOut(Class<?> type) {
     String location = location(type);
-    if (runsOneJob(type)) {
+    if (runsOneJob(type) || Treatment.isOwn(namesake(type))) {
       return APPLICATION;
     }
     // An asynchronous stage's callback brings its zone itself.

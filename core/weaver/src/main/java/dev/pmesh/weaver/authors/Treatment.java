@@ -3,6 +3,7 @@ package dev.pmesh.weaver.authors;
 import com.google.common.base.Strings;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,6 +27,9 @@ public enum Treatment {
   private static final Pattern ASKED_FOR = askedFor();
   private static final NavigableMap<String, Treatment> BY_PREFIX = listed();
 
+  private static final Set<String> OWN =
+      OwnClasses.among(BY_PREFIX.keySet(), name -> byPrefix(name) != WOVEN);
+
   /** Proxies and the like, which only pass calls on. */
   private static final Pattern GENERATED =
       Pattern.compile(
@@ -35,7 +39,7 @@ public enum Treatment {
   public static Treatment of(String className) {
     String name = className.replace('/', '.');
     Treatment listed = name.startsWith("[") ? OPAQUE : byPrefix(name);
-    return listed == WOVEN || ASKED_FOR.matcher(name).matches() ? WOVEN : listed;
+    return listed == WOVEN || isOwn(name) || ASKED_FOR.matcher(name).matches() ? WOVEN : listed;
   }
 
   /** For a class that is defined. It is a proxy only if it is named as one and has no file. */
@@ -47,6 +51,11 @@ public enum Treatment {
                 || loader.getResource(className.replace('.', '/') + ".class") == null)
         ? PLUMBING
         : listed;
+  }
+
+  /** Whether it is the application's, though it is named as a library's class is. */
+  static boolean isOwn(String className) {
+    return OWN.contains(className);
   }
 
   private static Treatment byPrefix(String name) {

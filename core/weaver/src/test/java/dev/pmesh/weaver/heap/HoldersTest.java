@@ -55,6 +55,7 @@ import oracle.tidewell.Horoscopes;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.function.FailableFunction;
 import org.apache.kafka.common.cache.LRUCache;
+import org.h2.tools.Shell;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.beans.factory.config.TypedStringValue;
@@ -102,10 +103,16 @@ class HoldersTest extends PlacesFixture {
   }
 
   @Test
-  void anApplicationInALibrarysPackageDoesNotStart() {
+  void anApplicationsClassInALibrarysPackage() throws Exception {
+    Author.recognise(Horoscopes.class);
+    assertCarries(Horoscopes::new, (stars, faith) -> stars.faith = faith, stars -> stars.faith);
+  }
+
+  @Test
+  void anApplicationThatCannotBeToldFromALibraryDoesNotStart() {
     Author.recognise(HoldersTest.class);
-    assertThatThrownBy(() -> Author.recognise(Horoscopes.class))
-        .hasMessageContainingAll("oracle.tidewell.Horoscopes", "META-INF/pmesh/woven.txt");
+    assertThatThrownBy(() -> Author.recognise(Shell.class))
+        .hasMessageContainingAll(Shell.class.getName(), "META-INF/pmesh/woven.txt");
   }
 
   private <W> void assertReachesItsBuffer(
