@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,23 +34,40 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
 
   @Override
   public @Nullable Effect before(Object receiver, @Nullable Object key, @Nullable Object value) {
+    Churn.Visit visit = keyed && write != Write.NEVER ? visit(receiver, key) : null;
     if (write == Write.BEFORE) {
-      stamp(receiver, key, value);
+      stamp(receiver, key, value, visit);
     }
     // A container tells nothing to code that only adds to it. A client may send what it holds.
     if (!backing.isContainer() || (write != Write.BEFORE && !keyed) || call.takesAFunction()) {
-      read(receiver, key);
+      read(receiver, key, false);
     }
-    return write == Write.NEVER ? this : Shown.duringAWrite(backing.innermost(receiver), this);
+    return write == Write.NEVER
+        ? this
+        : Shown.duringAWrite(backing.innermost(receiver), visit == null ? this : visit);
+  }
+
+  private Churn.@Nullable Visit visit(Object receiver, @Nullable Object key) {
+    Object map = backing.hashTable(receiver);
+    Cell cell = map == null ? null : Cells.find(map);
+    return map == null || cell == null || cell.churn == null
+        ? null
+        : cell.begin(this, map, Objects.hashCode(key));
   }
 
   @Override
   public Object callback(Object function, Object receiver, @Nullable Object key) {
+    return callback(function, receiver, key, null);
+  }
+
+  Object callback(
+      Object function, Object receiver, @Nullable Object key, Churn.@Nullable Visit visit) {
     Object map = keyed && call.derived != null ? backing.hashTable(receiver) : null;
     if (map != null && isPlain(key) && CAPTURES_NOTHING.get(function.getClass())) {
-      return deriving(function, map, key);
+      return deriving(function, map, key, visit);
     }
-    return call.between(() -> read(receiver, key), function, () -> stamp(receiver, key, null));
+    return call.between(
+        () -> read(receiver, key, false), function, () -> stamp(receiver, key, null, visit));
   }
 
   private static boolean isPlain(@Nullable Object key) {
@@ -60,42 +78,50 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
    * If the function reads no data either, a later call here gets what it would have worked out
    * itself. Any other reader can tell that the key is there, and gains its label.
    */
-  private Object deriving(Object function, Object map, @Nullable Object key) {
+  private Object deriving(
+      Object function, Object map, @Nullable Object key, Churn.@Nullable Visit visit) {
     long reads = Custody.reads();
     return call.between(
         () -> {},
         function,
         () ->
             Stamps.writeKey(
-                map, key, Custody.reads() == reads ? requireNonNull(call.derived) : call));
+                map, key, Custody.reads() == reads ? requireNonNull(call.derived) : call, visit));
   }
 
   @Override
   public void after(Object receiver, @Nullable Object key, @Nullable Object result) {
+    after(receiver, key, result, null);
+  }
+
+  void after(
+      Object receiver, @Nullable Object key, @Nullable Object result, Churn.@Nullable Visit visit) {
     if (result != receiver && call.isUsed()) {
-      read(receiver, key);
+      read(receiver, key, write != Write.NEVER && visit == null);
     } else if (result == receiver && write == Write.IF_FLUENT) {
-      stamp(receiver, key, null);
+      stamp(receiver, key, null, visit);
     }
     if (write == Write.BEFORE && call.takesAFunction()) {
-      stamp(receiver, key, null);
+      stamp(receiver, key, null, visit);
     }
     if (empties) {
       Scratch.forgetIfEmpty(backing.root(receiver));
     }
   }
 
-  private void read(Object receiver, @Nullable Object key) {
+  /** A write that began before its map had a {@link Churn} may have been overtaken by a sweep. */
+  private void read(Object receiver, @Nullable Object key, boolean afterAnUnseenWrite) {
     Object map = keyed ? backing.hashTable(receiver) : null;
     if (map == null) {
       backing.read(receiver);
     } else {
-      Stamp stamp = Stamps.ofKey(map, key);
+      Stamp stamp = afterAnUnseenWrite ? Stamps.ofKeySince(map, key, null) : Stamps.ofKey(map, key);
       Actor.take(call.derived == null ? stamp : Stamp.without(stamp, call.derived));
     }
   }
 
-  private void stamp(Object receiver, @Nullable Object key, @Nullable Object value) {
+  private void stamp(
+      Object receiver, @Nullable Object key, @Nullable Object value, Churn.@Nullable Visit visit) {
     if (Actor.labelOfWrites(Custody.peekZone()) == null) {
       return;
     }
@@ -105,7 +131,7 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
       if (value instanceof Sealed) {
         Stamps.writeKeys(map, call);
       } else {
-        Stamps.writeKey(map, key, call);
+        Stamps.writeKey(map, key, call, visit);
       }
     } else if (!(value instanceof Sealed && (key == null || key == value))) {
       backing.write(receiver, call);

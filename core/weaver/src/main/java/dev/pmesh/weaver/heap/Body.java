@@ -3,11 +3,9 @@ package dev.pmesh.weaver.heap;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.F_NEW;
-import static org.objectweb.asm.Opcodes.TOP;
 import static org.objectweb.asm.Opcodes.V1_6;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -187,7 +185,7 @@ final class Body {
     }
     for (AbstractInsnNode each : code) {
       if (each instanceof FrameNode frame) {
-        frame.local = withBrackets(frame.local);
+        frame.local = Code.withObjectsAt(frame.local, ownLocals, brackets);
       }
     }
   }
@@ -227,16 +225,5 @@ final class Body {
       code.add(leave(slot));
     }
     return code;
-  }
-
-  private List<Object> withBrackets(List<Object> own) {
-    int size =
-        own.size()
-            + Collections.frequency(own, Opcodes.LONG)
-            + Collections.frequency(own, Opcodes.DOUBLE);
-    List<Object> locals = new ArrayList<>(own);
-    locals.addAll(Collections.nCopies(ownLocals - size, TOP));
-    locals.addAll(Collections.nCopies(brackets, Code.OBJECT));
-    return locals;
   }
 }

@@ -33,7 +33,9 @@ final class Call extends Site {
   /** For {@code computeIfAbsent}: the site of the values that follow from their keys alone. */
   final @Nullable Site derived;
 
-  /** For a thread local or a semaphore: whether its argument is written out in the code. */
+  /**
+   * For a thread local, a semaphore or a logger: whether its argument is written out in the code.
+   */
   final boolean givesAConstant;
 
   /** A race loses an entry, which is then worked out again. */

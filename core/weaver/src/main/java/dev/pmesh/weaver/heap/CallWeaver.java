@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -320,14 +321,20 @@ final class CallWeaver {
   }
 
   /**
-   * Whether the only argument of a thread local's or a semaphore's method is written out in the
-   * code.
+   * Whether the only argument of a thread local's or a semaphore's method, or a logger's name, is
+   * written out in the code.
    */
   private boolean givesAConstant() {
-    if (types.length != 1 || !call.name.matches("set|release|(tryA|a)cquire\\w*")) {
+    boolean ofALogger = Effects.namesALogger(call.name, call.desc);
+    if (types.length != 1 || !(ofALogger || call.name.matches("set|release|(tryA|a)cquire\\w*"))) {
       return false;
     }
     int at = body.steps.indexOf(step) - 1;
+    if (ofALogger
+        && body.steps.get(at).code() instanceof MethodInsnNode name
+        && name.owner.equals("java/lang/Class")) {
+      return !(call.getPrevious() instanceof FrameNode);
+    }
     if (body.steps.get(at).code() instanceof MethodInsnNode box
         && box.name.equals("valueOf")
         && box.desc.matches("\\([ZIJ]\\).*")) {

@@ -1,7 +1,13 @@
 package dev.pmesh.weaver.heap;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.policy.Label;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The stamps of one object. They are read with no lock. */
@@ -9,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Cell extends WeakReference<Object> {
   /** Past this many, a map has one stamp for all its keys. A key takes about 150 bytes. */
   static final int MAX_KEYS = 100_000;
+
+  private static final int FIRST_SWEEP = 32;
 
   /** Of writes to the object as a whole, and to the fields that have no shadow. */
   private volatile @Nullable Stamp whole;
@@ -18,6 +26,9 @@ final class Cell extends WeakReference<Object> {
 
   private volatile @Nullable Part @Nullable [] keys;
   private int keyCount;
+  private int sweepAt = FIRST_SWEEP;
+
+  volatile @Nullable Churn churn;
 
   /** Whether the object was an empty buffer or collection when it was first stamped. */
   volatile boolean beganEmpty;
@@ -31,7 +42,11 @@ final class Cell extends WeakReference<Object> {
     final @Nullable Part next;
     volatile Stamp stamp;
 
-    Part(int id, Stamp stamp, @Nullable Part next) {
+    /** Its first writer's label, for as long as {@link Churn} allows that it be dropped. */
+    volatile @Nullable Label passing;
+
+    Part(int id, Stamp stamp, @Nullable Label passing, @Nullable Part next) {
+      this.passing = passing;
       this.id = id;
       this.stamp = stamp;
       this.next = next;
@@ -61,7 +76,7 @@ final class Cell extends WeakReference<Object> {
 
   @Nullable Stamp ofKey(int key) {
     Part part = findKey(key); // First, since a table that is dropped goes into the whole.
-    return Stamp.both(Stamp.ofPart(whole, Site.WHOLE), part == null ? null : part.stamp);
+    return Stamp.both(Stamp.ofPart(whole, Site.WHOLE), stampOf(part));
   }
 
   @Nullable Stamp ofAll() {
@@ -81,9 +96,10 @@ final class Cell extends WeakReference<Object> {
     anyKey = Stamp.raised(anyKey, site, label, request);
   }
 
-  void writeKey(int key, Site site, Label label, long request) {
+  void writeKey(int key, Site site, Label label, long request, Churn.@Nullable Visit visit) {
     Part seen = findKey(key);
-    if (covers(seen == null ? whole : seen.stamp, site, label, request)) {
+    if ((seen == null || seen.passing == null)
+        && covers(seen == null ? whole : seen.stamp, site, label, request)) {
       return;
     }
     synchronized (this) {
@@ -91,8 +107,18 @@ final class Cell extends WeakReference<Object> {
       Part part = findKey(key);
       if (part != null) {
         part.stamp = Stamp.raised(part.stamp, site, label, request);
-      } else if (keyCount < MAX_KEYS) {
-        addKey(key, new Stamp(site, label, request, null));
+        Label first = part.passing;
+        if (first != null && (visit == null || !first.covers(label))) {
+          part.passing = null;
+        }
+        return;
+      }
+      if (keyCount >= sweepAt) {
+        sweep();
+      }
+      if (keyCount < MAX_KEYS) {
+        Label passing = visit != null && visit.wasAbsent() ? label : null;
+        addKey(new Part(key, new Stamp(site, label, request, null), passing, null));
       } else {
         for (Stamp each = anyKey; each != null; each = each.next()) {
           write(each.site(), each.label(), each.request());
@@ -102,30 +128,90 @@ final class Cell extends WeakReference<Object> {
     }
   }
 
-  private void addKey(int key, Stamp stamp) {
+  /** Code with this label may add the key. If that has less, a later removal tells something. */
+  void willAdd(int key, Label label) {
+    Part seen = findKey(key);
+    Label first = seen == null ? null : seen.passing;
+    if (first != null && !label.covers(first)) {
+      synchronized (this) {
+        Part part = findKey(key);
+        if (part != null) {
+          part.passing = null;
+        }
+      }
+    }
+  }
+
+  synchronized Churn.Visit begin(Access access, Object map, int key) {
+    return requireNonNull(churn)
+        .begin(access, this, key, !requireNonNull(Bins.of(map)).mayHave(map, key));
+  }
+
+  synchronized void end(Churn.Visit visit) {
+    requireNonNull(churn).end(visit);
+  }
+
+  private void sweep() {
+    Object map = get();
+    Bins bins = HeapBarriers.IN_CONTAINERS ? Bins.of(map) : null;
+    @Nullable Part[] old = keys;
+    Churn known = churn;
+    if (map != null && bins != null && old != null) {
+      if (known == null) {
+        boolean churns = 2 * partsOf(old, part -> bins.mayHave(map, part.id)).size() < keyCount;
+        churn = churns ? new Churn() : null;
+      } else {
+        Set<Integer> busy = known.keysInUse();
+        List<Part> kept =
+            partsOf(
+                old,
+                part ->
+                    part.passing == null || busy.contains(part.id) || bins.mayHave(map, part.id));
+        known.endRound(key -> stampOf(find(old[slot(key, old)], key)));
+        keys = tableOf(kept, Integer.highestOneBit(kept.size() + FIRST_SWEEP));
+        keyCount = kept.size();
+      }
+    }
+    sweepAt = Math.max(FIRST_SWEEP, 2 * keyCount);
+  }
+
+  private static @Nullable Stamp stampOf(@Nullable Part part) {
+    return part == null ? null : part.stamp;
+  }
+
+  private void addKey(Part part) {
     @Nullable Part[] table = keys;
     if (table == null) {
       table = new Part[4];
     } else if (keyCount >= table.length * 2) {
-      table = grown(table);
+      table = tableOf(partsOf(table, all -> true), table.length * 4);
     }
-    insert(table, key, stamp);
+    insert(table, part);
     keyCount++;
     keys = table;
   }
 
-  private static @Nullable Part[] grown(@Nullable Part[] old) {
-    @Nullable Part[] table = new Part[old.length * 4];
-    for (Part first : old) {
+  private static List<Part> partsOf(@Nullable Part[] table, Predicate<Part> wanted) {
+    List<Part> parts = new ArrayList<>();
+    for (Part first : table) {
       for (Part part = first; part != null; part = part.next) {
-        insert(table, part.id, part.stamp);
+        if (wanted.test(part)) {
+          parts.add(part);
+        }
       }
     }
+    return parts;
+  }
+
+  private static @Nullable Part[] tableOf(List<Part> parts, int slots) {
+    @Nullable Part[] table = new Part[slots];
+    parts.forEach(part -> insert(table, part));
     return table;
   }
 
-  private static void insert(@Nullable Part[] table, int key, Stamp stamp) {
-    table[slot(key, table)] = new Part(key, stamp, table[slot(key, table)]);
+  private static void insert(@Nullable Part[] table, Part part) {
+    int slot = slot(part.id, table);
+    table[slot] = new Part(part.id, part.stamp, part.passing, table[slot]);
   }
 
   private static boolean covers(@Nullable Stamp stamp, Site site, Label label, long request) {
@@ -137,6 +223,7 @@ final class Cell extends WeakReference<Object> {
     anyKey = null;
     keys = null;
     keyCount = 0;
+    sweepAt = FIRST_SWEEP;
     beganEmpty = true;
   }
 

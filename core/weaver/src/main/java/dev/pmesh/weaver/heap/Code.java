@@ -21,13 +21,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -225,5 +229,17 @@ final class Code {
   static @Nullable AbstractInsnNode previous(AbstractInsnNode step) {
     AbstractInsnNode previous = step.getPrevious();
     return previous == null || previous.getOpcode() >= 0 ? previous : previous(previous);
+  }
+
+  /** A frame's variables, with some more from the given slot on. */
+  static List<Object> withObjectsAt(List<Object> own, int slot, int count) {
+    int size =
+        own.size()
+            + Collections.frequency(own, Opcodes.LONG)
+            + Collections.frequency(own, Opcodes.DOUBLE);
+    List<Object> locals = new ArrayList<>(own);
+    locals.addAll(Collections.nCopies(slot - size, Opcodes.TOP));
+    locals.addAll(Collections.nCopies(count, OBJECT));
+    return locals;
   }
 }

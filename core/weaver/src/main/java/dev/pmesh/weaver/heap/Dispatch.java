@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.util.Map;
@@ -309,5 +310,31 @@ final class Dispatch extends Hooks implements Memory {
     Runnable method = (Runnable) Site.numbered(site);
     method.run();
     return method;
+  }
+
+  @Override
+  protected MethodHandle onFound(MethodHandle plain, Class<?> type, String name, MethodType shape) {
+    return NativeHandles.found(plain, type, name, shape);
+  }
+
+  @Override
+  protected MethodHandle onDowncall(MethodHandle plain) {
+    return NativeHandles.foreign(plain);
+  }
+
+  @Override
+  protected @Nullable Object onEnterGet(Object map) {
+    Churn churn = Churn.of(map);
+    return churn == null ? null : churn.round();
+  }
+
+  @Override
+  protected void onLeaveGet(Object map, @Nullable Object key, @Nullable Object round) {
+    Actor.pass(Stamps.ofKeySince(map, key, (Churn.Round) round));
+  }
+
+  @Override
+  protected void onAddKeyInJdk(Object map, @Nullable Object key) {
+    Stamps.willAdd(map, key);
   }
 }

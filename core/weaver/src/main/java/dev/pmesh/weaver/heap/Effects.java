@@ -74,10 +74,12 @@ final class Effects {
       return ASKS_THE_REQUEST;
     }
     if (call.isStatic() && namesALogger(call.name(), call.descriptor())) {
-      return (owner, name, last) -> {
-        Stamps.write(Stores.LOGGERS, call);
-        return null;
-      };
+      return call.givesAConstant
+          ? null
+          : (owner, name, last) -> {
+            Stamps.write(Stores.LOGGERS, call);
+            return null;
+          };
     }
     if (call.isStatic() && receiver == String.class) {
       return Role.names(call.owner())

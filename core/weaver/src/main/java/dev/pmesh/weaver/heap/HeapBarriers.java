@@ -33,8 +33,7 @@ public final class HeapBarriers implements Weaving {
    * serialiser or a template that walks into a shared list then gains no label. Use it only where
    * no framework is given shared objects. See journal/heap-barriers.md.
    */
-  private static final boolean IN_CONTAINERS =
-      !"false".equals(System.getProperty("pmesh.heap.containers"));
+  static final boolean IN_CONTAINERS = !"false".equals(System.getProperty("pmesh.heap.containers"));
 
   private static boolean weaving;
 
@@ -84,6 +83,8 @@ public final class HeapBarriers implements Weaving {
     Actor.pass(Stamps.ofAll(holder));
     Actor.pass(Stamps.ofKey(holder, Treatment.of("unlisted")));
     Shown.written(holder);
+    Actor.pass(Stamps.ofKeySince(holder, Churn.of(holder), new Churn().round()));
+    Stamps.willAdd(holder, holder);
     Code.site(new Site(new Site.Position("", "", 0), "", ""));
 
     ArrayCasts.weave(

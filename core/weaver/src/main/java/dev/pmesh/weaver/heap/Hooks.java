@@ -9,6 +9,7 @@ import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -195,6 +196,38 @@ public abstract class Hooks extends SlowPaths {
     slow.onReadKeyInJdk(map, key);
   }
 
+  /** A concurrent map is about to look for a key. Gives what {@link #leaveGet} needs. */
+  public static @Nullable Object enterGet(Object map, int kind) {
+    return (kindsWithCells & kind) != 0 && mayBeStamped(map) ? enterGetSlowly(map) : null;
+  }
+
+  @OutOfLine
+  private static @Nullable Object enterGetSlowly(Object map) {
+    return slow.onEnterGet(map);
+  }
+
+  public static void leaveGet(Object map, @Nullable Object key, int kind, @Nullable Object round) {
+    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
+      leaveGetSlowly(map, key, round);
+    }
+  }
+
+  @OutOfLine
+  private static void leaveGetSlowly(Object map, @Nullable Object key, @Nullable Object round) {
+    slow.onLeaveGet(map, key, round);
+  }
+
+  public static void addKeyInJdk(Object map, @Nullable Object key, int kind) {
+    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
+      addKeySlowly(map, key);
+    }
+  }
+
+  @OutOfLine
+  private static void addKeySlowly(Object map, @Nullable Object key) {
+    slow.onAddKeyInJdk(map, key);
+  }
+
   /** A map's entry has no way back to its map, so it has a stamp of its own. */
   public static void readEntryInJdk(Object entry, int name) {
     if (isStamped(name)) {
@@ -301,6 +334,27 @@ public abstract class Hooks extends SlowPaths {
   /** Gives the handle to use in place of one that reads or writes a field. */
   public static MethodHandle accessor(MethodHandle plain) {
     return slow.onAccessor(plain);
+  }
+
+  /** Gives the handle to use in place of one to a method of this class, or of this receiver. */
+  public static MethodHandle found(
+      MethodHandle plain, Object owner, String name, MethodType shape) {
+    Class<?> type = owner instanceof Class<?> named ? named : owner.getClass();
+    return type.getClassLoader() == null ? plain : slow.onFound(plain, type, name, shape);
+  }
+
+  public static MethodHandle unreflected(MethodHandle plain, Method method) {
+    return Modifier.isNative(method.getModifiers())
+        ? found(
+            plain,
+            method.getDeclaringClass(),
+            method.getName(),
+            MethodType.methodType(method.getReturnType(), method.getParameterTypes()))
+        : plain;
+  }
+
+  public static MethodHandle downcall(MethodHandle plain) {
+    return slow.onDowncall(plain);
   }
 
   @OutOfLine

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -53,6 +54,8 @@ final class JdkWeaver {
           JdkWeaver::weaveInvocation,
           "java/lang/invoke/MethodHandles$Lookup",
           JdkWeaver::weaveLookup,
+          "jdk/internal/foreign/abi/AbstractLinker",
+          JdkWeaver::weaveLinker,
           "java/io/ObjectOutputStream",
           JdkWeaver::weaveSerialiser,
           "jdk/internal/reflect/Reflection",
@@ -121,6 +124,9 @@ final class JdkWeaver {
   private static final Pattern HAS_KEYS = Pattern.compile(".*(?<!Identity)Hash(Map|table)");
   private static final Set<String> BY_KEY = Set.of("get", "getOrDefault", "containsKey");
 
+  private static final Set<String> ADDS_A_KEY =
+      Set.of("putVal", "compute", "computeIfAbsent", "merge");
+
   /** These show the contents before they return. */
   private static final Set<String> WALKS = Set.of("forEach", "writeTo", "writeObject");
 
@@ -180,7 +186,7 @@ final class JdkWeaver {
   }
 
   static byte[] weave(byte[] file) {
-    ClassNode type = Code.parse(file, 0);
+    ClassNode type = Code.parse(file, ClassReader.EXPAND_FRAMES);
     for (MethodNode method : type.methods) {
       if (HAS_ENTRIES.matcher(type.name).matches()) {
         weaveEntries(method);
@@ -242,6 +248,17 @@ final class JdkWeaver {
   private static void weaveLookup(MethodNode method) {
     if (method.name.matches("(find(Static)?|unreflect)[GS]etter")) {
       atReturns(method, () -> Code.of(Code.hook("accessor")));
+    } else if (method.name.matches("find(Static|Virtual|Special)|bind")) {
+      atReturns(
+          method, () -> Code.of(Code.load(1), Code.load(2), Code.load(3), Code.hook("found")));
+    } else if (method.name.matches("unreflect(Special)?")) {
+      atReturns(method, () -> Code.of(Code.load(1), Code.hook("unreflected")));
+    }
+  }
+
+  private static void weaveLinker(MethodNode method) {
+    if (method.name.equals("downcallHandle")) {
+      atReturns(method, () -> Code.of(Code.hook("downcall")));
     }
   }
 
@@ -294,7 +311,17 @@ final class JdkWeaver {
         && Effects.STORES.matcher(method.name).matches()) {
       readOnAThrow(type, method);
     }
-    if (BY_KEY.contains(method.name) && HAS_KEYS.matcher(type).matches()) {
+    if (type.endsWith("HashMap") && ADDS_A_KEY.contains(method.name)) {
+      method.instructions.insert(
+          Code.of(
+              Code.load(0),
+              Code.load(method.desc.indexOf('L')),
+              Code.number(kindOf(type)),
+              Code.hook("addKeyInJdk")));
+    }
+    if (type.endsWith("/ConcurrentHashMap") && method.name.equals("get")) {
+      weaveUnlockedGet(type, method);
+    } else if (BY_KEY.contains(method.name) && HAS_KEYS.matcher(type).matches()) {
       atReturns(
           method,
           () ->
@@ -313,13 +340,34 @@ final class JdkWeaver {
     }
   }
 
+  /** The key may go, and then its stamp, between the look at the map and that at the stamps. */
+  private static void weaveUnlockedGet(String type, MethodNode method) {
+    int round = method.maxLocals;
+    for (AbstractInsnNode code : method.instructions) {
+      if (code instanceof FrameNode frame) {
+        frame.local = Code.withObjectsAt(frame.local, round, 1);
+      }
+    }
+    atReturns(
+        method,
+        () ->
+            Code.of(
+                Code.load(0),
+                Code.load(1),
+                Code.number(kindOf(type)),
+                Code.load(round),
+                Code.hook("leaveGet")));
+    method.instructions.insert(
+        Code.of(Code.load(0), Code.number(kindOf(type)), Code.hook("enterGet"), Code.store(round)));
+  }
+
   private static void readOnAThrow(String type, MethodNode method) {
     LabelNode start = new LabelNode();
     LabelNode thrown = new LabelNode();
     Object[] stack = {"java/lang/Throwable"};
     method.instructions.insert(start);
     method.instructions.add(
-        Code.of(thrown, new FrameNode(Opcodes.F_FULL, 1, new Object[] {type}, 1, stack)));
+        Code.of(thrown, new FrameNode(Opcodes.F_NEW, 1, new Object[] {type}, 1, stack)));
     method.instructions.add(readContents(type));
     method.instructions.add(Code.op(Opcodes.ATHROW));
     method.tryCatchBlocks.add(new TryCatchBlockNode(start, thrown, thrown, null));

@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.POP;
 
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.weaver.files.NativeExit;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -102,15 +103,22 @@ final class NativeCall extends Site implements Runnable {
   static void byReflection(Member method) {
     Class<?> type = method.getDeclaringClass();
     if (Outline.of(type) != null) {
-      String owner = Type.getInternalName(type);
-      new NativeCall(new Position(owner, method.getName(), 0), owner).run();
+      unseen(Type.getInternalName(type), method.getName()).run();
     }
+  }
+
+  /** For a call that no woven code names. */
+  static Runnable unseen(String owner, String method) {
+    return new NativeCall(new Position(owner, method, 0), owner);
   }
 
   /** Null unless the method is such a one. */
   static @Nullable String ownerOf(MethodInsnNode call, ClassLoader loader) {
-    String method = call.name + call.desc;
-    Outline found = Outline.find(call.owner, loader, type -> type.methods().contains(method));
+    return ownerOf(call.owner, call.name + call.desc, loader);
+  }
+
+  static @Nullable String ownerOf(String named, String method, ClassLoader loader) {
+    Outline found = Outline.find(named, loader, type -> type.methods().contains(method));
     return found != null && found.natives().contains(method) ? found.name() : null;
   }
 
@@ -124,7 +132,8 @@ final class NativeCall extends Site implements Runnable {
   /** An initialiser that has read no data only sets its library up. */
   @Override
   public void run() {
-    if (Initialisation.unfed() != null && Actor.labelOfWrites(Custody.peekZone()) == null) {
+    if (!Exits.everGuarded()
+        || (Initialisation.unfed() != null && Actor.labelOfWrites(Custody.peekZone()) == null)) {
       return;
     }
     if (exit == null) {

@@ -2,6 +2,7 @@ package dev.pmesh.weaver.heap;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.util.Map;
@@ -103,4 +104,15 @@ abstract class SlowPaths extends PlainObjects {
   protected abstract boolean isAMemoizer(Object supplier);
 
   protected abstract Runnable onEnterBlindly(int site);
+
+  protected abstract MethodHandle onFound(
+      MethodHandle plain, Class<?> type, String name, MethodType shape);
+
+  protected abstract MethodHandle onDowncall(MethodHandle plain);
+
+  protected abstract @Nullable Object onEnterGet(Object map);
+
+  protected abstract void onLeaveGet(Object map, @Nullable Object key, @Nullable Object round);
+
+  protected abstract void onAddKeyInJdk(Object map, @Nullable Object key);
 }

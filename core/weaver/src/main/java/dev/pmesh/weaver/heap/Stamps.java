@@ -17,7 +17,22 @@ final class Stamps {
 
   static @Nullable Stamp ofKey(Object map, @Nullable Object key) {
     Cell cell = Cells.find(map);
-    Stamp written = cell == null ? null : cell.ofKey(Objects.hashCode(key));
+    return cell == null ? null : ofOneKey(cell.ofKey(Objects.hashCode(key)));
+  }
+
+  /** As {@link #ofKey}, for a call that began in this round, and that no visit protects. */
+  static @Nullable Stamp ofKeySince(Object map, @Nullable Object key, Churn.@Nullable Round round) {
+    Cell cell = Cells.find(map);
+    if (cell == null) {
+      return null;
+    }
+    int hash = Objects.hashCode(key);
+    Stamp kept = cell.ofKey(hash);
+    Churn churn = cell.churn;
+    return ofOneKey(churn == null ? kept : Stamp.both(kept, churn.dropped(cell, hash, round)));
+  }
+
+  private static @Nullable Stamp ofOneKey(@Nullable Stamp written) {
     Stamp all = written;
     for (Stamp each = written; each != null; each = each.next()) {
       Label single = CacheAccess.ofOneKey(each.label());
@@ -57,11 +72,24 @@ final class Stamps {
     }
   }
 
+  /** Any code is about to add this key to one of the JDK's hash maps, if it is not there. */
+  static void willAdd(Object map, @Nullable Object key) {
+    Cell cell = Cells.find(map);
+    if (cell != null && cell.churn != null) {
+      Label label = Actor.labelOfWrites(Custody.peekZone());
+      cell.willAdd(Objects.hashCode(key), label == null ? Label.PUBLIC : label);
+    }
+  }
+
   static void writeKey(Object map, @Nullable Object key, Site site) {
+    writeKey(map, key, site, null);
+  }
+
+  static void writeKey(Object map, @Nullable Object key, Site site, Churn.@Nullable Visit visit) {
     Zone zone = Custody.peekZone();
     Label label = Actor.labelOfWrites(zone);
     if (label != null) {
-      Cells.of(map).writeKey(Objects.hashCode(key), site, label, Actor.request(zone));
+      Cells.of(map).writeKey(Objects.hashCode(key), site, label, Actor.request(zone), visit);
     }
   }
 

@@ -1,20 +1,26 @@
 package dev.pmesh.weaver.heap;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.jna.Native;
 import com.sun.jna.NativeLibrary;
+import dev.pmesh.agent.AgentJar;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
+import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledForJreRange;
@@ -29,6 +35,16 @@ class NativeCodeTest {
     }
 
     static native int mkdir(String path, int mode);
+
+    static native int getpid();
+  }
+
+  private static final class Own {
+    static {
+      Native.register(Own.class, "c");
+    }
+
+    native int mkdir(String path, int mode);
   }
 
   private static void byReflection(String path, int mode) {
@@ -39,9 +55,20 @@ class NativeCodeTest {
     }
   }
 
-  private static List<ObjIntConsumer<String>> ways() {
+  private static ObjIntConsumer<String> through(MethodHandle mkdir) {
+    return (path, mode) ->
+        Failable.run(() -> assertThat((int) mkdir.invokeExact(path, mode)).isZero());
+  }
+
+  private static List<ObjIntConsumer<String>> ways() throws ReflectiveOperationException {
+    Lookup lookup = MethodHandles.lookup();
+    MethodType shape = MethodType.methodType(int.class, String.class, int.class);
     return List.of(
         NativeCodeTest::byReflection,
+        through(lookup.findStatic(Libc.class, "mkdir", shape)),
+        through(lookup.unreflect(Libc.class.getDeclaredMethod("mkdir", shape.parameterArray()))),
+        through(lookup.findVirtual(Own.class, "mkdir", shape).bindTo(new Own())),
+        through(lookup.bind(new Own(), "mkdir", shape)),
         Folders.inNativeCode()::mkdir,
         (path, mode) -> assertThat(Libc.mkdir(path, mode)).isZero(),
         Libc::mkdir,
@@ -81,13 +108,39 @@ class NativeCodeTest {
   @Test
   @EnabledForJreRange(minVersion = 22)
   void soIsAForeignFunction() throws Exception {
+    new GuardedProcess().close();
+    assertIsASink(downcall("getpid"));
+  }
+
+  private static void assertIsASink(MethodHandle getpid) throws Exception {
     try (var app = new GuardedProcess()) {
-      MethodHandle getpid = downcall("getpid");
       app.inPublic(() -> assertThat(catchThrowable(getpid::invokeWithArguments)).isNull());
       app.withFaith(
           () ->
               assertThatThrownBy(getpid::invokeWithArguments).hasMessageContaining("native:dev."));
     }
+  }
+
+  static final class Early {
+    public static void main(String[] args) throws Exception {
+      MethodHandle getpid =
+          Runtime.version().feature() >= 22
+              ? downcall("getpid")
+              : MethodHandles.lookup()
+                  .findStatic(Libc.class, "getpid", MethodType.methodType(int.class));
+      assertThat(catchThrowable(getpid::invokeWithArguments)).isNull();
+      assertIsASink(getpid);
+      System.exit(0);
+    }
+  }
+
+  @Test
+  void soIsAHandleThatIsOlderThanTheEnforcer() throws Exception {
+    ProcessBuilder jvm = GuardedProcess.jvm(Early.class).redirectErrorStream(true);
+    jvm.command().add(1, AgentJar.option());
+    Process child = jvm.start();
+    String output = new String(child.getInputStream().readAllBytes(), UTF_8);
+    assertThat(child.waitFor()).as(output).isZero();
   }
 
   /** By reflection, as these sources are for Java 17. */

@@ -158,6 +158,13 @@ class PlumbingTest extends PlacesFixture {
     assertRaises(() -> MDC.get("faith"));
     MDC.clear();
 
+    request(
+        () -> {
+          readReligion();
+          LoggerFactory.getLogger("audit").getName();
+          LoggerFactory.getLogger(getClass().getName()).getName();
+        });
+    assertDoesNotRaise(((LoggerContext) LoggerFactory.getILoggerFactory())::getLoggerList);
     request(() -> LoggerFactory.getLogger("member." + readReligion()));
     assertDoesNotRaise(() -> LoggerFactory.getLogger("home").getName());
     assertRaises(((LoggerContext) LoggerFactory.getILoggerFactory())::getLoggerList);

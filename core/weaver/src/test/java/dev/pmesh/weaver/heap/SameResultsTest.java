@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.cache.CacheBuilder;
 import dev.pmesh.enforcer.Zones;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.weaver.MeshFixture;
 import java.util.HashMap;
 import java.util.List;
@@ -61,12 +60,7 @@ class SameResultsTest extends MeshFixture {
               small.remove(id);
             }
           });
-      request(
-          () -> {
-            int stamped = Cells.of(small).stampedKeys();
-            ExpectedFailure.of(
-                "removed-keys-fill-heap", () -> assertThat(stamped).isLessThan(1000));
-          });
+      request(() -> assertThat(Cells.of(small).stampedKeys()).isLessThan(1000));
       assertDoesNotRaise(() -> assertThat(small.get(-2)).isNull());
       assertRaises(() -> assertThat(small.get(-1)).isEqualTo("a faith"));
     }
