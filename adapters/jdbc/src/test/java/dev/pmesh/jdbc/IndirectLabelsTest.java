@@ -218,6 +218,49 @@ class IndirectLabelsTest extends OnDatabase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eitherEndBehindThatLockLeavesTheSameRowAndLabelIfItsGuardEnds(boolean commits)
+      throws Exception {
+    site.write("INSERT INTO ads_picks VALUES (1, 'before')");
+    site.write("INSERT INTO notes (id) VALUES (2)", "location");
+    Connection app = site.connection("app");
+    app.setAutoCommit(false);
+    Connection lock;
+    Future<Throwable> end;
+    try (Scope scope = site.enter("app")) {
+      Site.run(app, "UPDATE ads_picks SET body = 'after' WHERE id = 1");
+      Site.run(app, "SELECT id FROM notes WHERE id = 2");
+      lock = site.lock("LOCK pmesh.tombstones IN SHARE MODE");
+      end =
+          site.inBackground(
+              () -> {
+                try (Scope same = scope.zone().bind()) {
+                  return catchThrowable(commits ? app::commit : app::rollback);
+                }
+              });
+    }
+    try (Connection holder = lock) {
+      String waiters =
+          " FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = current_database()";
+      Site.patiently()
+          .until(
+              () ->
+                  end.isDone()
+                      || !site.admin("SELECT 1" + waiters + " AND query ~ 'pmesh.bury'").isEmpty());
+      site.source("app").close();
+      Site.patiently()
+          .until(
+              () ->
+                  site.admin("SELECT pg_terminate_backend(pid)" + waiters).isEmpty()
+                      && end.isDone());
+      assertThat(outcome(end)).isInstanceOf(SQLException.class);
+      var seen = site.ask("ads", "SELECT body FROM ads_picks WHERE id = 1");
+      assertThat(seen.rows()).containsExactly("before");
+      assertThat(seen.label()).isEmpty();
+    }
+  }
+
   /** The label of a row whose rollback a location chose, if the guard ends before the lock does. */
   private List<String> afterRollbackBehind(String migration) throws Exception {
     site.write("INSERT INTO ads_picks VALUES (1, ''), (2, '')");
