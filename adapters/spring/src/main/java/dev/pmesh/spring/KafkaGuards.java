@@ -15,6 +15,7 @@ import org.springframework.core.env.Environment;
 import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
+import org.springframework.kafka.core.KafkaAdmin;
 import org.springframework.kafka.core.KafkaTemplate;
 
 /** Puts guarded clients under {@code KafkaTemplate} and {@code @KafkaListener}. */
@@ -64,6 +65,10 @@ public final class KafkaGuards {
                   + " it, and set up consumers with a ListenerCustomizer bean");
         }
         GuardedListeners.refuseRetryTopics(bean);
+        // An observed template would ask for it by a stock client, and wait a minute in a send.
+        if (bean instanceof KafkaAdmin admin && admin.getClusterId() == null) {
+          admin.setClusterId("pmesh");
+        }
         return bean instanceof DefaultKafkaProducerFactory<?, ?> stock
                 && !(bean instanceof GuardedProducers<?, ?>)
             ? new GuardedProducers<>(kafka.getObject(), environment, stock)

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.kafka.GuardedProducer;
 import dev.pmesh.testkit.TestMesh;
+import io.micrometer.observation.ObservationRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -113,6 +114,22 @@ class KafkaSettingsTest {
           ProducerFactory<?, ?> factory = app.getBean(ProducerFactory.class);
           assertThat(madeByACopyOf(factory)).singleElement().isInstanceOf(GuardedProducer.class);
         });
+  }
+
+  @Test
+  void anObservedTemplateAsksNoBrokerForTheClustersId() {
+    application
+        .withBean(ObservationRegistry.class, ObservationRegistry::create)
+        .withPropertyValues(
+            "spring.kafka.template.observation-enabled=true",
+            "spring.kafka.admin.properties.bootstrap.servers=" + brokers,
+            "spring.kafka.admin.operation-timeout=1s",
+            "spring.kafka.admin.properties.default.api.timeout.ms=1000",
+            "spring.kafka.admin.properties.request.timeout.ms=1000")
+        .run(
+            app ->
+                assertThat(app.getBean(KafkaTemplate.class).getKafkaAdmin().clusterId())
+                    .isNotNull());
   }
 
   private <K, V> List<Object> madeByACopyOf(ProducerFactory<K, V> factory) {
