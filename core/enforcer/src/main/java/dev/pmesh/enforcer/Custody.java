@@ -97,6 +97,11 @@ public final class Custody {
     return (long) strand.reads + (zone == null ? 0 : zone.reads());
   }
 
+  /** The class runs with no barriers. Unless it is exempt, all work gains all that is held. */
+  public static void noteUnwoven(String className) {
+    ProcessLabel.noteUnwoven(className);
+  }
+
   /** The thread takes some of its work's own data from where no barrier sees it. */
   public static void readOwnData() {
     Strand.current().offer(held());

@@ -1,22 +1,33 @@
 package dev.pmesh.enforcer;
 
+import com.google.common.collect.MapMaker;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The label that all work of a process carries. That is what its memory may lack because a source
- * gained it later, and with {@code one_label} also all that the process has held. It outlives the
- * enforcer, as the data does.
+ * gained it later, and with {@code one_label} or a class that lacks its barriers also all that the
+ * process has held. It outlives the enforcer, as the data does.
  */
 final class ProcessLabel {
   /** By CA file and service. */
   private static final Map<List<Object>, ProcessLabel> ALL = new ConcurrentHashMap<>();
 
+  private static final Set<ProcessLabel> LIVE =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+  /** The classes that need the heap's barriers and could not be given them. */
+  private static final Set<String> UNWOVEN = ConcurrentHashMap.newKeySet();
+
   private final String service;
+  private @Nullable Policy latest;
   private volatile long firstVersion;
   private volatile boolean oneLabel;
   private volatile Label floor = Label.PUBLIC;
@@ -24,6 +35,12 @@ final class ProcessLabel {
 
   ProcessLabel(String service) {
     this.service = service;
+    LIVE.add(this);
+  }
+
+  static void noteUnwoven(String className) {
+    UNWOVEN.add(className);
+    LIVE.forEach(process -> process.hold(Label.PUBLIC));
   }
 
   static ProcessLabel of(Credentials credentials) {
@@ -42,7 +59,9 @@ final class ProcessLabel {
       floor = floor.join(everHeld);
       oneLabel = true;
     }
+    latest = policy;
     floor = floor.join(lacked);
+    hold(Label.PUBLIC);
   }
 
   /** Call it before any code can see the data. */
@@ -50,7 +69,16 @@ final class ProcessLabel {
     everHeld = everHeld.join(label);
     if (oneLabel) {
       floor = floor.join(label);
+    } else if (isBlind() && !floor.covers(everHeld)) {
+      floor = floor.join(everHeld);
     }
+  }
+
+  /** Whether some code may pass any data to any work unseen. */
+  private boolean isBlind() {
+    Policy policy = latest;
+    return !UNWOVEN.isEmpty()
+        && (policy == null || !UNWOVEN.stream().allMatch(policy::isHeapExempt));
   }
 
   synchronized void raise(Label label) {

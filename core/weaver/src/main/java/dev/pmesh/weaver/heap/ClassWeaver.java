@@ -1,7 +1,6 @@
 package dev.pmesh.weaver.heap;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -18,7 +17,6 @@ final class ClassWeaver {
   /** Null if the class is to stay as it is. */
   static byte @Nullable [] weave(byte[] file, ClassLoader loader, @Nullable Class<?> loaded)
       throws AnalyzerException {
-    // A method is listed a second time if it has no room even for a BlindRun.
     List<String> tooLarge = new ArrayList<>();
     while (true) {
       ClassNode type = Code.parse(file, ClassReader.EXPAND_FRAMES);
@@ -39,19 +37,16 @@ final class ClassWeaver {
         return Code.write(type);
       } catch (MethodTooLargeException e) {
         String method = e.getMethodName() + e.getDescriptor();
-        int tries = Collections.frequency(tooLarge, method);
-        if (tries > 1) {
-          throw e;
+        if (tooLarge.contains(method)) {
+          throw e; // It has no room even for a BlindRun.
         }
         tooLarge.add(method);
         LoggerFactory.getLogger(ClassWeaver.class)
             .warn(
-                "{}.{} is too large for the heap's barriers, so {}. Split it.",
+                "{}.{} is too large for the heap's barriers, so each run gives all work the label of"
+                    + " all that the process has held. Split it.",
                 type.name.replace('/', '.'),
-                e.getMethodName(),
-                tries == 0
-                    ? "each run gives all work the label of all that the process has held"
-                    : "what it stores has no label");
+                e.getMethodName());
       }
     }
   }
@@ -66,12 +61,11 @@ final class ClassWeaver {
             .filter(method -> method.name.equals(Code.CONSTRUCTOR))
             .anyMatch(method -> VariableWeaver.isNeededBy(method, loader));
     for (MethodNode method : type.methods) {
-      int tries = Collections.frequency(tooLarge, method.name + method.desc);
-      if (method.instructions.size() == 0 || tries > 1) {
+      if (method.instructions.size() == 0) {
         continue;
       }
       Body body = new Body(type, method, loader);
-      if (tries == 1) {
+      if (tooLarge.contains(method.name + method.desc)) {
         BlindRun.weave(body);
         continue;
       }

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.weaver.authors.Treatment;
 import dev.pmesh.weaver.marks.MarkTable;
@@ -102,16 +103,25 @@ public final class HeapBarriers implements Weaving {
         retransform(instrumentation, Arrays.copyOfRange(types, 0, types.length / 2));
         retransform(instrumentation, Arrays.copyOfRange(types, types.length / 2, types.length));
       } else if (!(e instanceof NoClassDefFoundError)) {
-        warn(types[0].getName(), e);
+        // The JVM gives an InternalError for a class that it cannot link, and so never runs.
+        leftUnwoven(types[0].getName(), e, !(e instanceof InternalError));
       }
     }
   }
 
-  private static void warn(String className, Throwable cause) {
+  private static void leftUnwoven(String className, Throwable cause, boolean mayRun) {
+    boolean blinds = mayRun && Treatment.of(className) == Treatment.WOVEN;
+    if (blinds) {
+      Custody.noteUnwoven(className);
+    }
     LoggerFactory.getLogger(HeapBarriers.class)
         .warn(
-            "{} cannot have the heap's barriers, so what it stores has no label.",
+            "{} cannot have the heap's barriers, so {}.",
             className,
+            blinds
+                ? "all work has the label of all that the process has held, unless the policy"
+                    + " lists it under heap_exempt"
+                : "what it stores has no label",
             cause);
   }
 
@@ -167,7 +177,7 @@ public final class HeapBarriers implements Weaving {
           case PLUMBING -> null;
         };
       } catch (AnalyzerException | RuntimeException | LinkageError e) {
-        warn(name.replace('/', '.'), e);
+        leftUnwoven(name.replace('/', '.'), e, true);
         return null;
       }
     }

@@ -25,13 +25,17 @@ class OversizedTest extends PlacesFixture {
     }
   }
 
-  @SuppressWarnings("unchecked")
   private static UnaryOperator<String> withOversized(String method) throws Exception {
+    return withReads(method, 8000);
+  }
+
+  @SuppressWarnings("unchecked")
+  static UnaryOperator<String> withReads(String method, int reads) throws Exception {
     ClassLoader own = OversizedTest.class.getClassLoader();
     ClassNode type = Code.parse(Code.fileOf(Type.getInternalName(Exchange.class), own), 0);
     MethodNode large =
         type.methods.stream().filter(each -> each.name.equals(method)).findFirst().orElseThrow();
-    for (int i = 0; i < 8000; i++) {
+    for (int i = 0; i < reads; i++) {
       large.instructions.insert(
           Code.of(
               new FieldInsnNode(Opcodes.GETSTATIC, type.name, "padding", "I"),
