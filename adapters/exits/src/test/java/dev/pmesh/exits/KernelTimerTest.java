@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
 import java.io.IOException;
@@ -71,6 +72,7 @@ class KernelTimerTest {
         });
     assertThat(writer.exitCode()).isEqualTo(KILLED);
     await().during(Duration.ofMillis(500)).until(records::isEmpty);
+    ExpectedFailure.of("K44", () -> assertThat(writer.alive()).isTrue());
   }
 
   @Test

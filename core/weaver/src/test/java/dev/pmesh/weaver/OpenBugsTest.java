@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
@@ -20,10 +21,13 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.springframework.context.PayloadApplicationEvent;
+import org.springframework.context.event.SimpleApplicationEventMulticaster;
 import org.springframework.core.env.StandardEnvironment;
 
 /** Values that reach another request with too low a label, or too high a one. */
@@ -163,5 +167,36 @@ class OpenBugsTest extends MeshFixture {
     request(() -> AttributeKey.valueOf(readReligion()));
     boolean raised = raises(() -> assertThat(AttributeKey.exists(FAITH)).isTrue());
     ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
+  }
+
+  @Test
+  void aThreadThatOnceReadInNoZone() throws Exception {
+    List<String> shared = new ArrayList<>();
+    request(() -> shared.add(readReligion()));
+    try (Scope thread = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      assertThat(shared.size()).isOne();
+      boolean raised = raises(() -> {});
+      ExpectedFailure.of("label-sticks-to-process", () -> assertThat(raised).isFalse());
+    }
+  }
+
+  @Test
+  void aFrameworksVoidMethodThatKeepsNothing() throws Exception {
+    var events = new SimpleApplicationEventMulticaster();
+    request(() -> events.multicastEvent(new PayloadApplicationEvent<>("app", readReligion())));
+    boolean raised =
+        raises(() -> events.multicastEvent(new PayloadApplicationEvent<>("app", "weather")));
+    ExpectedFailure.of("firing-an-event-raises-caller", () -> assertThat(raised).isFalse());
+  }
+
+  @Test
+  void aLambdaThatCapturesInALabelledZone() throws Exception {
+    request(
+        () -> {
+          String faith = readReligion();
+          Supplier<String> lambda = () -> faith;
+          boolean hidden = lambda.getClass().isHidden();
+          ExpectedFailure.of("weaving-shows-through", () -> assertThat(hidden).isTrue());
+        });
   }
 }

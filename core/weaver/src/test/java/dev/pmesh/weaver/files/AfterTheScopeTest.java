@@ -23,6 +23,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.contract.GuardedProcess;
@@ -135,6 +136,9 @@ class AfterTheScopeTest {
             .contains(
                 new AuditEvent.Entry(
                     "the output of a child process", app.enforcer.label("religion")));
+        ExpectedFailure.of(
+            "child-read-turns-past-into-label",
+            () -> assertThat(next.zone().label()).isEqualTo(Label.PUBLIC));
       }
     }
   }

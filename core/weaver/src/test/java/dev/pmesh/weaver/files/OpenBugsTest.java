@@ -14,7 +14,6 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
 import com.google.common.net.InetAddresses;
-import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
@@ -42,7 +41,7 @@ class OpenBugsTest {
     app =
         new GuardedProcess(
             "file:" + dir + "/listed*",
-            "matchmaking",
+            "matchmaking" + GuardedProcess.STATELESS,
             "file:" + dir + "/partners/*",
             "ads",
             "log:app",
@@ -56,21 +55,46 @@ class OpenBugsTest {
     app.close();
   }
 
-  @Test
-  void aFailedMove() throws Exception {
-    Path secret = dir.resolve("listed-secret");
-    Path open = Files.writeString(dir.resolve("listed-open"), "home");
-    app.withFaith(() -> Files.writeString(secret, FAITH));
+  private Label afterAFailedMoveOf(Path secret) throws Exception {
+    Path open = dir.resolve("listed-open");
+    app.inPublic(() -> Files.writeString(open, "home"));
     assertThatThrownBy(
             () -> app.inPublic(() -> Files.move(secret, open, REPLACE_EXISTING, COPY_ATTRIBUTES)))
         .isInstanceOf(UnsupportedOperationException.class);
-    app.inPublic(
-        () -> {
-          assertThat(Files.readString(open, UTF_8)).isEqualTo("home");
-          Label label = Zone.current().label();
-          ExpectedFailure.of(
-              "failed-move-labels-target", () -> assertThat(label).isEqualTo(Label.PUBLIC));
-        });
+    return app.labelAfter(() -> assertThat(Files.readString(open, UTF_8)).isEqualTo("home"));
+  }
+
+  @Test
+  void aFailedMove() throws Exception {
+    Path secret = dir.resolve("listed-secret");
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    assertThat(afterAFailedMoveOf(secret)).isEqualTo(Label.PUBLIC);
+
+    // Only a log is written to a file that takes no attributes.
+    Path log = Files.createFile(dir.resolve("listed-log"));
+    Contents.of(Contents.key(log.toString())).add(app.mesh.label("religion"), Contents.LOG);
+    Label label = afterAFailedMoveOf(log);
+    ExpectedFailure.of(
+        "failed-move-labels-target", () -> assertThat(label).isEqualTo(Label.PUBLIC));
+  }
+
+  @Test
+  void aPublicFileInAListedPlace() throws Exception {
+    Path prices = Files.createDirectory(dir.resolve("partners")).resolve("prices");
+    app.inPublic(() -> Files.writeString(prices, "tea"));
+    Label read = app.labelAfter(() -> assertThat(Files.readString(prices)).isEqualTo("tea"));
+    ExpectedFailure.of(
+        "public-file-in-listed-place", () -> assertThat(read).isEqualTo(Label.PUBLIC));
+  }
+
+  @Test
+  void aChildThatSeeksInItsOutput() throws Exception {
+    Path report = dir.resolve("listed-report");
+    var seeks = new ProcessBuilder("dd", "if=/dev/null", "seek=1", "bs=1", "conv=notrunc");
+    seeks.redirectOutput(report.toFile()).redirectError(ProcessBuilder.Redirect.DISCARD);
+    int[] status = new int[1];
+    app.labelAfter(() -> status[0] = seeks.start().waitFor());
+    ExpectedFailure.of("child-cannot-seek", () -> assertThat(status[0]).isZero());
   }
 
   @Test

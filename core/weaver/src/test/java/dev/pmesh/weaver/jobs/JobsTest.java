@@ -3,6 +3,8 @@ package dev.pmesh.weaver.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import dev.pmesh.weaver.MeshFixture;
 import java.util.concurrent.FutureTask;
@@ -49,6 +51,13 @@ class JobsTest extends MeshFixture {
           });
       runAsJob(quartz, () -> {}, this::assertHoldsOnlyBasics);
       runAsJob(quartz, this::readReligion, this::assertHoldsReligion);
+      runAsJob(
+          quartz,
+          () -> {},
+          () -> {
+            boolean raised = Zone.current().label().covers(religion);
+            ExpectedFailure.of("libraries-share-labels", () -> assertThat(raised).isFalse());
+          });
     } finally {
       quartz.shutdown();
     }

@@ -12,6 +12,7 @@ import com.google.common.net.InetAddresses;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import dev.pmesh.testkit.contract.GuardedProcess.Step;
@@ -166,6 +167,15 @@ class RepliesTest {
     assertThat(app.labelAfter(() -> read(client))).isEqualTo(app.enforcer.label("religion"));
     boolean forAnyRequest = client.compareTo(Client.ASYNCHRONOUS_CHANNEL) >= 0;
     assertThat(app.labelAfter(() -> {}).equals(Label.PUBLIC)).isNotEqualTo(forAnyRequest);
+  }
+
+  @Test
+  void aRequestThatAsksNoPeerAfterAClientsThreadHasReadFromOne() throws Exception {
+    app = new GuardedProcess("net:127.0.0.1:" + address.getPort(), "matchmaking");
+    storeAFaith();
+    app.labelAfter(() -> read(Client.NETTY_NIO));
+    Label later = app.labelAfter(() -> {});
+    ExpectedFailure.of("reply-raises-process", () -> assertThat(later).isEqualTo(Label.PUBLIC));
   }
 
   @ParameterizedTest

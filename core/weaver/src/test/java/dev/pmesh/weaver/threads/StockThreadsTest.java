@@ -21,6 +21,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.Zones;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.weaver.MeshFixture;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutor;
 import java.lang.ref.Cleaner;
@@ -331,6 +332,24 @@ public class StockThreadsTest extends MeshFixture {
     hold.countDown();
     for (Zone zone : zones) {
       assertThat(ran.take()).containsSame(zone);
+    }
+  }
+
+  @Test
+  void oneTaskThatWaitsTwiceIsInTheQueueTwice() throws Exception {
+    ThreadPoolExecutor busy = busyPool();
+    Job job = new Job("weather");
+    try {
+      request(() -> busy.execute(job));
+      request(() -> busy.execute(job));
+      request(
+          () -> {
+            List<Runnable> waiting = List.copyOf(busy.getQueue());
+            assertThat(waiting).hasSize(2).startsWith(job);
+            ExpectedFailure.of("pool-queue", () -> assertThat(waiting.get(1)).isSameAs(job));
+          });
+    } finally {
+      busy.shutdownNow();
     }
   }
 

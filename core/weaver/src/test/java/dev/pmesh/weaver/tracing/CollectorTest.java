@@ -8,7 +8,9 @@ import com.google.common.reflect.Reflection;
 import com.sun.net.httpserver.HttpServer;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.GuardedProcess;
+import io.opentelemetry.exporter.otlp.http.metrics.OtlpHttpMetricExporter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
@@ -101,6 +103,43 @@ class CollectorTest {
         assertThat(names).isEqualTo(route.equals("faith") ? List.of() : List.of(route));
       }
     }
+  }
+
+  @Test
+  void aPublicSpanThatIsWrappedOnceTheProcessHasHeldData() throws Exception {
+    app.withFaith(() -> {});
+    List<String> names = new ArrayList<>();
+    try (var tracing = SdkTracerProvider.builder().build();
+        var batches =
+            BatchSpanProcessor.builder(exporter())
+                .setScheduleDelay(Duration.ofMillis(100))
+                .build()) {
+      app.inPublic(() -> batches.onEnd(wrapped(span(tracing, "home"))));
+      for (int round = 0; round < 2; round++) {
+        app.inPublic(() -> batches.onEnd(span(tracing, "end")));
+        arrived.lines().takeWhile(name -> !name.equals("end")).forEach(names::add);
+      }
+    }
+    ExpectedFailure.of("wrapped-spans-withheld", () -> assertThat(names).contains("home"));
+  }
+
+  @Test
+  void anExportOfMetricsOnceTheProcessHasHeldData() throws Exception {
+    List<Boolean> sent = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      try (var metrics =
+          OtlpHttpMetricExporter.builder()
+              .setEndpoint("http://" + address)
+              .setTimeout(Duration.ofMinutes(1))
+              .setRetryPolicy(null)
+              .build()) {
+        app.inPublic(
+            () -> sent.add(metrics.export(List.of()).join(1, TimeUnit.MINUTES).isSuccess()));
+      }
+      app.withFaith(() -> {});
+    }
+    assertThat(sent.get(0)).isTrue();
+    ExpectedFailure.of("other-exporters-stop", () -> assertThat(sent.get(1)).isTrue());
   }
 
   @Test
