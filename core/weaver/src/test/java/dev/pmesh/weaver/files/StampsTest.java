@@ -120,6 +120,7 @@ class StampsTest {
   }
 
   @Test
+  @SuppressWarnings("StreamResourceLeak") // It is closed at once.
   void soHasOneThatIsReadThroughALinkThatDataChose() throws Exception {
     Path template = Files.createDirectory(dir.resolve("templates")).resolve("page.zip");
     app.inPublic(() -> zip(template));
@@ -150,7 +151,7 @@ class StampsTest {
                 () -> AsynchronousFileChannel.open(now).close(),
                 () -> new ZipFile(now.toFile()).close(),
                 () -> folder.toFile().list(),
-                () -> Files.list(folder).close(),
+                () -> Files.newDirectoryStream(folder).close(),
                 () -> Files.readAllBytes(copy));
         try (ZipFile shared = new ZipFile(template.toFile())) {
           for (GuardedProcess.Step read : reads) {
