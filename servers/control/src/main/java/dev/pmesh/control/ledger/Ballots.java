@@ -43,6 +43,7 @@ final class Ballots {
   private final Recent refusals = new Recent();
   private final ListMultimap<Long, StampedChoice> byMember = ArrayListMultimap.create();
   private boolean maybeLost;
+  private long horizonAtLoss = Long.MAX_VALUE;
   private Choices choices;
   private Policy inForce;
 
@@ -50,6 +51,9 @@ final class Ballots {
     choices = Choices.NONE.applyDelta(state.getChoices().asReadOnlyByteBuffer());
     inForce = policy.inForce(Math.max(state.getEdition(), policy.version()), choices);
     maybeLost = state.getMaybeLost();
+    if (state.hasHorizonAtLoss()) {
+      horizonAtLoss = state.getHorizonAtLoss();
+    }
     grants.horizon = state.getHorizon();
     refusals.horizon = state.hasRefusalHorizon() ? state.getRefusalHorizon() : state.getHorizon();
     state.getRecentList().forEach(this::remember);
@@ -67,13 +71,23 @@ final class Ballots {
     return grants.horizon;
   }
 
+  long wholeUpTo() {
+    return Math.min(horizonAtLoss, grants.horizon);
+  }
+
+  /** {@code forGood} says that the audit cannot give all lost choices back. */
+  void noteLoss(boolean forGood) {
+    horizonAtLoss = wholeUpTo();
+    maybeLost |= forGood;
+  }
+
   /** Rejects a policy that begins to take members to consent whose withdrawals may be lost. */
   void requireChoicesFor(Policy next) {
     if (maybeLost && !optOuts(inForce).containsAll(optOuts(next))) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "these roots started empty, and lack any withdrawals and erasures that earlier ones"
-                  + " had. If no member has chosen, run 'pmesh consent import --complete'. Otherwise"
+              "these roots started empty or from an old backup, and lack any withdrawals and"
+                  + " erasures that earlier ones had. If no member has chosen, run 'pmesh consent import --complete'. Otherwise"
                   + " apply opt_in, run that with a file of all choices, and then apply opt_out")
           .asRuntimeException();
     }
@@ -185,6 +199,9 @@ final class Ballots {
   void save(RootState.Builder state) {
     if (maybeLost) {
       state.getConsentBuilder().setMaybeLost(true);
+    }
+    if (horizonAtLoss != Long.MAX_VALUE) {
+      state.getConsentBuilder().setHorizonAtLoss(horizonAtLoss);
     }
     if (!byMember.isEmpty() || inForce.edition() != inForce.version()) {
       state

@@ -1,5 +1,6 @@
 package dev.pmesh.control.ledger;
 
+import java.util.function.UnaryOperator;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
@@ -35,16 +36,18 @@ final class Cells {
         directory.toBuilder()
             .setCells(index, known.clearWardens().addAllWardens(cell.getWardensList()))
             .build();
-    List<String> awaited = directory.getAwaitedWardensList();
-    if (Collections.disjoint(former, awaited)) {
-      return next;
-    }
     List<String> added =
         names(cell.getWardensList()).stream().filter(name -> !former.contains(name)).toList();
+    UnaryOperator<List<String>> withSuccessors =
+        silent ->
+            Collections.disjoint(former, silent)
+                ? silent
+                : stillShort(next, warden -> silent.contains(warden) || added.contains(warden));
     return next.toBuilder()
         .clearAwaitedWardens()
-        .addAllAwaitedWardens(
-            stillShort(next, warden -> awaited.contains(warden) || added.contains(warden)))
+        .addAllAwaitedWardens(withSuccessors.apply(directory.getAwaitedWardensList()))
+        .clearAbsentWardens()
+        .addAllAbsentWardens(withSuccessors.apply(directory.getAbsentWardensList()))
         .build();
   }
 

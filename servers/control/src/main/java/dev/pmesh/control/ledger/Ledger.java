@@ -169,6 +169,11 @@ public final class Ledger {
     return ballots.horizon();
   }
 
+  /** Nor has any refusal with this stamp or a lower one been lost. Later grants do not raise it. */
+  public synchronized long refusalsWholeUpTo() {
+    return ballots.wholeUpTo();
+  }
+
   /** Rejects choices that would not be committed, before they are audited. */
   public synchronized void requireFresh(ChoiceBatch batch) {
     ballots.requireFresh(batch, view.stretches(), view.suspended);
@@ -442,6 +447,7 @@ public final class Ledger {
       Cells.excuse(directory, version.getAbsentWardensList());
     }
     if (version.getResume() && view.isInDoubt()) {
+      ballots.noteLoss(version.getChoicesExpired());
       records.assumeSent(view.policy);
       records.assumeSent(next);
       if (!view.suspended) {

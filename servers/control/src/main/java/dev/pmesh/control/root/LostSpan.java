@@ -81,9 +81,8 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
           "what the roots may have lost is in the audit, which needs two wardens of each cell, and the third too if they have restarted without it. Start or replace those that are down among %s. Or resume with --without-audit, which takes what the others have"
               .formatted(wardens(silentCells())));
     }
-    if (view.suspended()
-        && counts != null
-        && counts.keptFromMillis() > 0
+    if (counts != null
+        && hasExpired(view)
         && !resumed.rules().consent().names().isEmpty()) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
@@ -91,6 +90,11 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
                   .formatted(since, Instant.ofEpochMilli(counts.keptFromMillis())))
           .asRuntimeException();
     }
+  }
+
+  /** Whether part of a time that is known to be lost is past the audit's retention. */
+  boolean hasExpired(Ledger.View view) {
+    return view.suspended() && counts != null && counts.keptFromMillis() > 0;
   }
 
   /** Those whom a resume goes on without. Their cells are read when they return. */

@@ -163,6 +163,8 @@ final class PolicyDesk {
       if (!request.getWithoutAudit()) {
         lost.requireKept(view, next);
       }
+      // A lost version may have asked for consent, and so may a later one.
+      version.setChoicesExpired(lost.hasExpired(view) && next.rules().consent().names().isEmpty());
       version.addAllAbsentWardens(lost.absentWardens());
       version.putAllPeerMarks(lost.withWhatIsLeft(credentials).peerMarks(next));
     }

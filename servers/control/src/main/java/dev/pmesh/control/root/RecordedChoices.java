@@ -22,6 +22,7 @@ final class RecordedChoices {
   private final long lineage;
   private final long foundedMillis;
   private final long horizon;
+  private final long wholeUpTo;
   private final Choices known;
   private final List<StampedChoice> lost = new ArrayList<>();
   private final SetMultimap<Long, Refusal> unlifted = LinkedHashMultimap.create();
@@ -34,6 +35,7 @@ final class RecordedChoices {
             .min()
             .orElse(0);
     horizon = ledger.consentHorizon();
+    wholeUpTo = ledger.refusalsWholeUpTo();
     known = ledger.choices();
   }
 
@@ -49,7 +51,7 @@ final class RecordedChoices {
       // A grant may be committed long after its stamp, as in an import.
       settled &=
           known.of(choice.getMember(), choice.getPurpose()).orElse(null) == Choice.Action.GRANT;
-    } else if (!settled) {
+    } else if (!own || choice.getStamp() > wholeUpTo) {
       unlifted.put(choice.getMember(), new Refusal(choice, own));
     }
     if (own && !settled) {

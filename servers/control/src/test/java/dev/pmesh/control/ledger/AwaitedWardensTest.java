@@ -22,6 +22,18 @@ class AwaitedWardensTest {
     assertThat(Cells.register(heard, cell("w0", "w5", "w6")).getAwaitedWardensList()).isEmpty();
   }
 
+  @Test
+  void anExcusedCellIsReadThoughItReturnsUnderOtherNames() {
+    Directory excused =
+        Directory.newBuilder()
+            .addCells(cell("w0", "w1", "w2"))
+            .addAllAbsentWardens(List.of("w1", "w2"))
+            .build();
+    Directory heard = Cells.heard(Cells.register(excused, cell("w0", "w3", "w4")), "w3");
+    assertThat(heard.getAbsentWardensList()).isEmpty();
+    assertThat(heard.getUnreadCellsList()).containsExactly("cell1");
+  }
+
   private static CellEntry cell(String... wardens) {
     CellEntry.Builder cell = CellEntry.newBuilder().setName("cell1");
     List.of(wardens).forEach(name -> cell.addWardensBuilder().setName(name));

@@ -1,5 +1,7 @@
 package dev.pmesh.control.ledger;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -82,5 +84,17 @@ class FormerPlanesTest {
         .forEach((key, label) -> labels.put(key, Label.decode(label.toByteArray())));
     Policy policy = ledger.view().policy();
     return policy.categories(PeerMarks.SENT.of(labels, policy, peer));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAResumeFromBeyondTheAuditsRetentionOptOutWaitsForAnImport(boolean expired) {
+    Ledger ledger = new Ledger(founded(true).save().toBuilder().setSuspended(true).build());
+    commit(ledger, 0, NewVersion.newBuilder().setResume(true).setChoicesExpired(expired));
+    String asking = TEXT.formatted(0).replaceFirst("}$", ", consent: {ads: opt_out}}");
+    Policy next = ledger.view().policy().next(asking);
+
+    Throwable refusal = catchThrowable(() -> new Ledger(ledger.save()).requireChoicesFor(next));
+    assertThat(refusal != null).isEqualTo(expired);
   }
 }

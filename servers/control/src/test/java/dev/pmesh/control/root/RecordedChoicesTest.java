@@ -1,5 +1,9 @@
 package dev.pmesh.control.root;
 
+import com.google.protobuf.ByteString;
+import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.policy.Policy;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.control.ledger.Ledger;
@@ -32,6 +36,24 @@ class RecordedChoicesTest {
     assertThat(consents(of(WITHDRAW, 9, ANOTHER), of(GRANT, 2, OURS))).isTrue();
   }
 
+  @Test
+  void aLateCellsWithdrawalStandsHoweverManyGrantsHaveComeSinceTheResume() {
+    RootState.Builder state = RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(OURS);
+    state.setSuspended(true).getConsentBuilder().setHorizon(2).setEdition(3);
+    Ledger restored = new Ledger(state.build());
+    Policy policy = Policy.EMPTY.next("{purposes: [ads], categories: {}, destinations: {}}");
+    Command.Builder resume = Ledger.command();
+    resume.getVersionBuilder().setResume(true).setDelta(ByteString.copyFrom(policy.deltaFrom(Policy.EMPTY)));
+    assertThat(restored.apply(resume.build()).getMessage()).isEmpty();
+    RootState.Builder later = restored.save().toBuilder();
+    later.getConsentBuilder().setHorizon(100).setEdition(101);
+    Supplier<Ledger> ledger = () -> new Ledger(later.build());
+
+    assertThat(consents(ledger.get(), of(WITHDRAW, 3, OURS))).isFalse();
+    assertThat(consents(ledger.get(), of(WITHDRAW, 3, OURS), of(GRANT, 50, OURS))).isTrue();
+    assertThat(consents(ledger.get(), of(WITHDRAW, 2, OURS))).as("lifted in the backup").isTrue();
+  }
+
   private static AuditEvent of(Choice choice, long stamp, long lineage) {
     return StampedChoices.event(StampedChoices.of(choice, stamp), "a service", 1, lineage);
   }
@@ -41,7 +63,10 @@ class RecordedChoicesTest {
     RootState.Builder backup =
         RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(OURS).setSuspended(true);
     backup.addHistoryBuilder().getInfoBuilder().setCommittedMillis(Long.MAX_VALUE);
-    Ledger ledger = new Ledger(backup.build());
+    return consents(new Ledger(backup.build()), oldestFirst);
+  }
+
+  private static boolean consents(Ledger ledger, AuditEvent... oldestFirst) {
     RecordedChoices recorded = new RecordedChoices(ledger);
     for (AuditEvent event : oldestFirst) {
       recorded.add(event, 0);
