@@ -8,8 +8,6 @@
 
 **Fix.** The roots keep the horizon of their first resume. A refusal above it is upheld unless a later record lifts it.
 
-**Found beside it.** An excused cell that returned under new wardens' names was never read; the new names now take the old ones' place. A resume with no consent, from a backup past the audit's retention, let a later `opt_out` in unchecked; that now waits for `consent import --complete`.
-
 **Cost.** If a later recovery lacks the record of a grant, the withdrawal before it holds again.
 
-**Test.** `RecordedChoicesTest`, `AwaitedWardensTest` and `FormerPlanesTest`.
+**Test.** `RecordedChoicesTest`.

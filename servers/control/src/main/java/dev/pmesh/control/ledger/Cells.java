@@ -1,6 +1,5 @@
 package dev.pmesh.control.ledger;
 
-import java.util.function.UnaryOperator;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
@@ -18,12 +17,25 @@ final class Cells {
 
   /** Adds a cell or updates its wardens. A retired cell stays retired, however often it starts. */
   static Directory register(Directory directory, CellEntry cell) {
+    return register(directory, cell, false);
+  }
+
+  /** The same for wardens that were the cell before, and whose succession may have been lost. */
+  static Directory reinstate(Directory directory, CellEntry cell, boolean suspended) {
+    int index = indexOf(directory, cell.getName());
+    boolean excused =
+        index >= 0 && isAmong(directory.getCells(index), directory.getAbsentWardensList());
+    return register(directory, cell, suspended || excused);
+  }
+
+  private static Directory register(Directory directory, CellEntry cell, boolean anyWardens) {
     int index = indexOf(directory, cell.getName());
     if (index < 0) {
       return directory.toBuilder().addCells(cell).build();
     }
     CellEntry.Builder known = directory.getCells(index).toBuilder();
-    if (!known.getWardensList().isEmpty()
+    if (!anyWardens
+        && !known.getWardensList().isEmpty()
         && Collections.disjoint(names(known.getWardensList()), names(cell.getWardensList()))) {
       throw Status.FAILED_PRECONDITION
           .withDescription(

@@ -397,7 +397,11 @@ public final class Ledger {
         case APPROVAL -> approve(command.getApproval());
         case SHADOW -> shadow(command.getShadow());
         case ROSTER -> seat(command.getRoster());
-        case CELL -> publish(Cells.register(view.directory, command.getCell()));
+        case CELL ->
+            publish(
+                command.getOnceRegistered()
+                    ? Cells.reinstate(view.directory, command.getCell(), view.suspended)
+                    : Cells.register(view.directory, command.getCell()));
         case CELL_STATE -> publish(Cells.retire(view.directory, command.getCellState()));
         case RECALLED -> publish(Memory.recall(view.directory, command.getRecalled()));
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));

@@ -81,9 +81,7 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
           "what the roots may have lost is in the audit, which needs two wardens of each cell, and the third too if they have restarted without it. Start or replace those that are down among %s. Or resume with --without-audit, which takes what the others have"
               .formatted(wardens(silentCells())));
     }
-    if (counts != null
-        && hasExpired(view)
-        && !resumed.rules().consent().names().isEmpty()) {
+    if (counts != null && hasExpired(view) && !resumed.rules().consent().names().isEmpty()) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
               "members' choices from %s until %s are past the audit's retention. Restore a newer backup. Or stop all services, resume with --without-audit, and import all choices before you start them"

@@ -6,6 +6,8 @@ import dev.pmesh.protocol.wire.RootState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +19,22 @@ final class Keepsake {
 
   /** Each control plane has a file of its own. */
   Keepsake(Path dir, String name, long lineage) {
-    file = dir.resolve(name + "-" + Long.toHexString(lineage));
+    this(dir.resolve(name + "-" + Long.toHexString(lineage)));
+  }
+
+  private Keepsake(Path file) {
+    this.file = file;
+  }
+
+  /** The same file of each other control plane. */
+  List<Keepsake> ofOthers() {
+    String own = file.getFileName().toString();
+    String pattern = own.substring(0, own.lastIndexOf('-')) + "-\\p{XDigit}+";
+    String[] names = file.resolveSibling(".").toFile().list();
+    return Stream.of(names == null ? new String[0] : names)
+        .filter(name -> name.matches(pattern) && !name.equals(own))
+        .map(name -> new Keepsake(file.resolveSibling(name)))
+        .toList();
   }
 
   RootState read() {

@@ -13,14 +13,14 @@ import java.nio.file.Path;
  */
 final class KeptPosition {
   private final Keepsake file;
-  private Position position = Position.getDefaultInstance();
+  private final long lineage;
+  private Position position;
+  private boolean hasServed;
 
   KeptPosition(Path dir, long lineage) {
+    this.lineage = lineage;
     file = new Keepsake(dir, "version", lineage);
-    RootState kept = file.read();
-    if (kept.getHistoryCount() > 0) {
-      position = Histories.at(kept.getDirectory().getStretches().getCurrent(), Seeds.version(kept));
-    }
+    position = read(file);
   }
 
   Position position() {
@@ -29,12 +29,33 @@ final class KeptPosition {
 
   /** One that the roots do not account for stays, as the proof of their loss. */
   void note(Position held, Stretches history) {
+    if (!hasServed) {
+      hasServed = true;
+      file.ofOthers().forEach(this::outdate);
+    }
     if (held.getEdition() > position.getEdition() && Histories.accountsFor(history, position)) {
       position = held;
-      RootState.Builder state = RootState.newBuilder();
-      state.addHistoryBuilder().getInfoBuilder().setVersion(held.getEdition());
-      state.getDirectoryBuilder().getStretchesBuilder().setCurrent(held.getStretch());
-      file.write(state);
+      write(file, held);
     }
+  }
+
+  /** Another control plane lacks all that this one acknowledges, and must suspend if it returns. */
+  private void outdate(Keepsake anothers) {
+    Position theirs = read(anothers);
+    if (theirs.getStretch() != lineage) {
+      write(anothers, Histories.at(lineage, theirs.getEdition() + 1));
+    }
+  }
+
+  private static Position read(Keepsake file) {
+    RootState kept = file.read();
+    return Histories.at(kept.getDirectory().getStretches().getCurrent(), Seeds.version(kept));
+  }
+
+  private static void write(Keepsake file, Position position) {
+    RootState.Builder state = RootState.newBuilder();
+    state.addHistoryBuilder().getInfoBuilder().setVersion(position.getEdition());
+    state.getDirectoryBuilder().getStretchesBuilder().setCurrent(position.getStretch());
+    file.write(state);
   }
 }

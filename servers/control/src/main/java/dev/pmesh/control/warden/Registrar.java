@@ -23,6 +23,7 @@ final class Registrar {
   private final Keepsake file;
   private final Consumer<Command> roots;
   private Directory remembered;
+  private boolean onceRegistered;
   private long registeredAfter = -1;
 
   /** {@code roots} commits a command or throws. Each control plane has a file of its own. */
@@ -38,6 +39,7 @@ final class Registrar {
 
   /** Call it with each new directory, and again if it throws. */
   void reconcile(Directory directory) {
+    onceRegistered |= hasOwnCell(remembered);
     Directory whole = Memory.recall(directory, remembered);
     if (!Memory.of(whole).equals(remembered)) {
       remember(Memory.of(whole));
@@ -47,11 +49,19 @@ final class Registrar {
     }
     // Only once, or wardens would undo each other's addresses while their flags are being changed.
     if (registeredAfter != directory.getRestored()) {
-      if (whole.getCellsList().stream().map(Directories::cell).noneMatch(cell::equals)) {
-        roots.accept(Ledger.command().setCell(Directories.entry(cell)).build());
+      if (!hasOwnCell(whole)) {
+        roots.accept(
+            Ledger.command()
+                .setCell(Directories.entry(cell))
+                .setOnceRegistered(onceRegistered)
+                .build());
       }
       registeredAfter = directory.getRestored();
     }
+  }
+
+  private boolean hasOwnCell(Directory directory) {
+    return directory.getCellsList().stream().map(Directories::cell).anyMatch(cell::equals);
   }
 
   private void remember(Directory memory) {

@@ -1,6 +1,7 @@
 package dev.pmesh.control.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
@@ -32,6 +33,18 @@ class AwaitedWardensTest {
     Directory heard = Cells.heard(Cells.register(excused, cell("w0", "w3", "w4")), "w3");
     assertThat(heard.getAbsentWardensList()).isEmpty();
     assertThat(heard.getUnreadCellsList()).containsExactly("cell1");
+  }
+
+  @Test
+  void wardensWhoseSuccessionWasLostAreTakenBackOnlyWhileTheirCellIsInDoubt() {
+    Directory backup = Directory.newBuilder().addCells(cell("w0", "w1", "w2")).build();
+    CellEntry present = cell("w3", "w4", "w5");
+    assertThat(Cells.reinstate(backup, present, true).getCellsList()).containsExactly(present);
+    Directory excused = backup.toBuilder().addAllAbsentWardens(List.of("w0", "w1", "w2")).build();
+    assertThat(Cells.reinstate(excused, present, false).getAbsentWardensList())
+        .containsExactly("w3", "w4", "w5");
+    assertThatThrownBy(() -> Cells.reinstate(backup, present, false))
+        .hasMessageContaining("which hold its audit");
   }
 
   private static CellEntry cell(String... wardens) {

@@ -1,7 +1,5 @@
 package dev.pmesh.control.ledger;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 

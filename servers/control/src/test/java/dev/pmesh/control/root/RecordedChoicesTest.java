@@ -1,19 +1,19 @@
 package dev.pmesh.control.root;
 
-import com.google.protobuf.ByteString;
-import dev.pmesh.protocol.wire.Command;
-import dev.pmesh.policy.Policy;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
+import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.StampedChoice;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RecordedChoicesTest {
@@ -43,7 +43,10 @@ class RecordedChoicesTest {
     Ledger restored = new Ledger(state.build());
     Policy policy = Policy.EMPTY.next("{purposes: [ads], categories: {}, destinations: {}}");
     Command.Builder resume = Ledger.command();
-    resume.getVersionBuilder().setResume(true).setDelta(ByteString.copyFrom(policy.deltaFrom(Policy.EMPTY)));
+    resume
+        .getVersionBuilder()
+        .setResume(true)
+        .setDelta(ByteString.copyFrom(policy.deltaFrom(Policy.EMPTY)));
     assertThat(restored.apply(resume.build()).getMessage()).isEmpty();
     RootState.Builder later = restored.save().toBuilder();
     later.getConsentBuilder().setHorizon(100).setEdition(101);
