@@ -144,7 +144,7 @@ public final class Membership {
     return own.getWitness()
         && own.getRoots() > 0
         && own.getRoots() < roots
-        && count(r -> !r.getDisk().getWitness() && r.getPledgedEpoch() <= own.getEpoch()) > 0;
+        && count(r -> !r.getDisk().getWitness() && !r.hasPledge()) > 0;
   }
 
   /** An incarnation pledges once, so no two foundings share a founder. */

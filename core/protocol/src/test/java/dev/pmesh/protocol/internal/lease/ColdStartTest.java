@@ -134,9 +134,11 @@ class ColdStartTest {
     RootReport d = empty("d");
     RootReport e = empty("e");
     assertThat(new Membership(5, d, List.of(a, b, c, e)).next()).isEqualTo(Action.PLEDGE);
-    assertThat(new Membership(5, a, List.of(b, c, pledged(d), e)).next()).isEqualTo(Action.WAIT);
-    assertThat(new Membership(5, a, List.of(b, c, pledged(d), pledged(e))).next())
-        .isEqualTo(Action.PLEDGE);
+    Founding plan = plan(5, a, b, c, d, e).orElseThrow();
+    RootReport first = d.toBuilder().setPledge(plan).build();
+    RootReport second = e.toBuilder().setPledge(plan).build();
+    assertThat(new Membership(5, a, List.of(b, c, first, e)).next()).isEqualTo(Action.WAIT);
+    assertThat(new Membership(5, a, List.of(b, c, first, second)).next()).isEqualTo(Action.PLEDGE);
     assertThat(isLossy(pledged(a), pledged(b), empty("c"), pledged(d), pledged(e))).isFalse();
   }
 
