@@ -27,3 +27,5 @@ They replace an expected failure that rolled back every disk there was, which no
 
 **Fix, for the time until a witness calls.** Roots that start from their disks grant nothing until most wardens of each cell have shown their positions. [The design](../awaited-wardens.md) has the options and the cost.
 `UnseenLossesTest` was expected to fail before, and `starts.pml` fails without the wait or with one warden of three.
+
+**Left.** Roots and wardens that all go back together. `UnwitnessedLossesTest` is expected to fail.

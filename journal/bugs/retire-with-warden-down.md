@@ -13,3 +13,4 @@ the rest.
 
 **Tests.** `ProgressTest.anAdminGivenOneRootOutlivesItAndRetiresNoCellThatLacksAWarden` and
 `RepairTest.aRetiringWardenThatIsDownHoldsUpOnlyTheRetirement`.
+`RetirementTest` is expected to fail. A step back would need a count of its own, since wardens give restored roots the furthest step that they remember.

@@ -10,7 +10,7 @@
 
 **Not taken.** Having a node refuse all callers until it reaches a root. Nobody could then ask why the roots do not start, and a node that is cut off but running would still let the thief in.
 
-**Left.** A node that `--without` excuses, or whose disk goes back, accepts the key until it reaches a root. A server with no keeper that is not in a local cluster's folder hears nothing.
+**Left.** A node that `--without` excuses, or whose disk goes back, accepts the key until it reaches a root. A server with no keeper that is not in a local cluster's folder hears nothing. `UnwitnessedLossesTest` is expected to fail.
 
 **Cost.** A revocation takes up to a second longer, and needs `--without` for a control node that is down.
 

@@ -16,6 +16,8 @@ A category's first send to each origin takes the notice, since the policy does n
 
 **Left.** Two addresses of one server, or an HTTP sink's host under another name. Nothing that a client sees tells those from two servers on one port, and sharing marks by port would join all caches and all of HTTPS.
 
+`PeerLabelsTest.oneServerAtTwoAddressesHasOneMark` is expected to fail.
+
 **Cost.** Two commits of the roots for a category's first send to each address, and two seconds if another entry fits. Peers behind one proxy share their labels unless they are `stateless`, and so does a server that inherits an address. Keys of former addresses stay in the registry.
 
 **Test.** `ExitsOpenBugsTest.oneServerHasOneMarkUnderItsNameAndItsAddress`, which was expected to fail before, `PeerLabelsTest` and `OutsideContractTest.oneOriginHasOneMarkUnderTwoSinksNames`.

@@ -2,10 +2,12 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A database whose control plane is restored. */
@@ -120,6 +122,26 @@ class RootsRecoveryTest extends Recovery {
     assertThatThrownBy(site::vouch).hasMessageContaining("other ids");
     site.closeGuard("ads");
     OnDatabase.assertFails("55000", () -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"));
+    Throwable ofPublicRow =
+        catchThrowable(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 2"));
+    ExpectedFailure.of("backup-restored-twice", () -> assertThat(ofPublicRow).isNull());
+  }
+
+  @Test
+  void aCategoryThatIsNewerThanTheBackupReachesItsPurposeAgain() throws Exception {
+    start(false);
+    site.mesh.backUpControl();
+    String health = "  health: {owner: privacy, allow: [matchmaking]}\n";
+    String later = Site.POLICY.replace("opt_outs", health + "opt_outs");
+    site.mesh.apply(later);
+    site.write(RAISE, "health");
+    String read = "SELECT id FROM notes WHERE id = 1";
+    assertThat(site.ask("matcher", read).rows()).hasSize(1);
+    site.mesh.restoreControl(later);
+    site.vouch();
+    assertThat(site.ask("app", read).rows()).hasSize(1);
+    Throwable denial = catchThrowable(() -> site.ask("matcher", read));
+    ExpectedFailure.of("late-categories-stranded", () -> assertThat(denial).isNull());
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.internal.link.PeerMarks;
@@ -184,5 +185,15 @@ class PeerLabelsTest {
     Label city = mesh.label("city");
     writer.begin(writer.open(city, "test", null), writer.target("net:far:80").asPeer()).close();
     assertThat(reader.heldBy(reader.target("ads").asPeerAt("net:far:80"))).isEqualTo(city);
+  }
+
+  @Test
+  void oneServerAtTwoAddressesHasOneMark() {
+    String entry = "  \"net:%s:6379\": {kind: sink, purposes: [matchmaking]}\n";
+    mesh.apply(POLICY + entry.formatted("inner") + entry.formatted("outer"));
+    Target inner = writer.target("net:inner:6379").asPeerAt("net:10.0.0.1:6379");
+    writer.begin(writer.open(religion, "test", null), inner).close();
+    Label back = reader.heldBy(reader.target("net:outer:6379").asPeerAt("net:10.1.0.1:6379"));
+    ExpectedFailure.of("two-entries-one-peer", () -> assertThat(back).isEqualTo(religion));
   }
 }

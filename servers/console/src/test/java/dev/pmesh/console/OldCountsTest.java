@@ -14,6 +14,7 @@ class OldCountsTest extends InBrowser {
     signIn(Role.ADMIN);
     mesh.request("profiles");
     eventually(() -> assertThat(all("#map .edge")).hasSize(2));
+    eventually(() -> assertThat(text("#flows-time")).startsWith("As of "));
 
     browser.setNetworkConditions(ChromiumNetworkConditions.withLatency(Duration.ofMinutes(5)));
     eventually(this::assertNoCounts);
@@ -27,6 +28,6 @@ class OldCountsTest extends InBrowser {
   }
 
   private void assertNoCounts() {
-    assertThat(all("#flows-totals *, #map *, #edges *")).isEmpty();
+    assertThat(all("#flows-totals *, #flows-time *, #map *, #edges *")).isEmpty();
   }
 }

@@ -46,9 +46,14 @@ final class Reserving {
     all.add(enforcer);
   }
 
-  /** A commit that was sent takes effect until its deadline, even if its sender has died. */
+  /**
+   * A commit that was sent takes effect until its deadline, even if its sender has died. A host's
+   * clocks are set ahead to the end of its suspension, and tell nothing until then.
+   */
   void deliverForTheDead() {
-    all.stream().filter(enforcer -> !enforcer.alive()).forEach(EnforcerProcess::deliverFlights);
+    all.stream()
+        .filter(enforcer -> !enforcer.alive() && !enforcer.suspended())
+        .forEach(EnforcerProcess::deliverFlights);
   }
 
   void file(Node from, Filing filing, Consumer<@Nullable Receipt> answer) {

@@ -1,7 +1,7 @@
 // The live map of flows, and the same flows as a table.
 
 import { get } from './api.js';
-import { $, blindSpots, faint, h, notice, number, pill, pills, reporting, show, table, values } from './dom.js';
+import { $, asOfNow, blindSpots, faint, h, notice, number, pill, pills, reporting, show, table, values } from './dom.js';
 import { graph, nodeName } from './graph.js';
 
 const STALE_MILLIS = 10000;
@@ -29,7 +29,7 @@ export async function open() {
 }
 
 function clear() {
-  ['#flows-totals', '#flows-gaps', '#map', '#edges'].forEach((part) => show($(part)));
+  ['#flows-totals', '#flows-time', '#flows-gaps', '#map', '#edges'].forEach((part) => show($(part)));
 }
 
 function draw({ nodes, edges, refusals, coverage, hint }) {
@@ -42,6 +42,7 @@ function draw({ nodes, edges, refusals, coverage, hint }) {
     sum('shadowBlocked') > 0 && total(sum('shadowBlocked'), 'shadow would block', 'warn'),
     total(Object.values(refusals).reduce((a, b) => a + b, 0), 'refused, any category'),
     total(coverage.enforcers, 'enforcers'));
+  show($('#flows-time'), asOfNow());
   show($('#flows-gaps'), hint && notice(`Is it misspelt? ${hint}.`), blindSpots(coverage));
   show($('#map'), edges.length > 0 ? graph(nodes, edges, focus) : faint('No such flow was reported in this time.'));
   $('#edges').hidden = edges.length === 0;
