@@ -165,7 +165,7 @@ class ConflictsTest extends OnDatabase {
   private void assertTellsOfReligion(String service, String state, ThrowingCallable work) {
     try (Scope zone = site.enter(service)) {
       if (service.equals("ads")) {
-        assertBlocked(work);
+        assertWithheld(work);
       } else {
         assertFails(state, work);
         assertThat(site.zoneLabel()).contains("religion");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,7 +66,7 @@ class FailedWritesTest extends OnDatabase {
     site.connection("app").setAutoCommit(false);
     site.write("UPDATE notes SET n = 1 WHERE id = 1", "religion");
     String query = "SELECT id FROM notes WHERE id = 1 FOR UPDATE NOWAIT";
-    assertBlocked(() -> site.ask("ads", query));
+    assertWithheld(() -> site.ask("ads", query));
     assertFails("55P03", () -> site.ask("matcher", query));
     String skipping = query.replace("NOWAIT", "SKIP LOCKED");
     assertBlocked(() -> site.ask("ads", skipping));
@@ -84,5 +85,22 @@ class FailedWritesTest extends OnDatabase {
         assertThat(site.zoneLabel()).contains("religion");
       }
     }
+  }
+
+  @Test
+  void aTimeoutWhoseLabelIsForbiddenCanBeTriedAgain() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)", "religion");
+    String click = "INSERT INTO notes (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET n = 1";
+    site.ask("ads", click);
+    try (Connection index = site.lock("LOCK notes IN SHARE MODE");
+        Scope zone = site.enter("ads");
+        Statement write = site.connection("ads").createStatement()) {
+      write.setQueryTimeout(1);
+      site.connection("ads").setAutoCommit(false);
+      assertWithheld(() -> write.execute(click));
+      site.connection("ads").rollback();
+      site.connection("ads").setAutoCommit(true);
+    }
+    assertThat(site.ask("ads", click).rows()).containsExactly("1");
   }
 }

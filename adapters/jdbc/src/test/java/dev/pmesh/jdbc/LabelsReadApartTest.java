@@ -35,7 +35,7 @@ class LabelsReadApartTest extends OnDatabase {
         Connection ads = site.connection("ads");
         assertFails(
             "55P03", () -> Site.run(ads, "SELECT id FROM t_other WHERE id = 1 FOR UPDATE NOWAIT"));
-        assertBlocked(() -> Site.run(ads, "SELECT id FROM t_jobs WHERE id = 1 FOR UPDATE NOWAIT"));
+        assertWithheld(() -> Site.run(ads, "SELECT id FROM t_jobs WHERE id = 1 FOR UPDATE NOWAIT"));
       }
     } finally {
       thaw.complete(true);

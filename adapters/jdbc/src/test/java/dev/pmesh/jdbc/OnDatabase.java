@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.protocol.audit.AuditEvent;
 import java.io.IOException;
 import java.sql.SQLException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -46,6 +48,18 @@ abstract class OnDatabase {
     BlockedException blocked = catchThrowableOfType(BlockedException.class, work);
     assertThat(blocked).as("a block").isNotNull();
     assertThat(site.mesh.audit(blocked.auditId())).isPresent();
+  }
+
+  /**
+   * Asserts the same of a timeout or a conflict, which comes as a refusal so that it is retried.
+   */
+  void assertWithheld(ThrowingCallable work) {
+    int before = site.mesh.audit().size();
+    RefusedException refused = catchThrowableOfType(RefusedException.class, work);
+    assertThat(refused).as("a refusal").isNotNull();
+    assertThat(refused.reason()).isEqualTo(RefusedException.Reason.CONTENDED);
+    assertThat(site.mesh.audit().stream().skip(before))
+        .anyMatch(event -> event.kind() == AuditEvent.Kind.BLOCK);
   }
 
   static void assertFails(String state, ThrowingCallable work) {

@@ -36,7 +36,8 @@ public final class RefusedException extends FlowException {
     NO_CONTROL("the control plane does not answer"),
     PEER("the peer could not check the transfer"),
     UNTRACEABLE("the flow cannot be traced"),
-    IN_DOUBT("the database crashed, and nothing proves that it lost no commit");
+    IN_DOUBT("the database crashed, and nothing proves that it lost no commit"),
+    CONTENDED("a statement timed out or met another transaction, and that error is blocked");
 
     private final String text;
 

@@ -68,9 +68,12 @@ record Answer(
       error = text(e);
       kind = kindOf(state, error);
     } catch (RuntimeException e) {
-      // An error whose label cannot be had is withheld, which shows what a block would.
+      // An error whose label cannot be had or delivered is withheld, which shows what a block
+      // would.
       boolean withheld =
-          e instanceof RefusedException && e.getMessage().contains("label is not to be had");
+          e instanceof RefusedException refused
+              && (refused.reason() == RefusedException.Reason.CONTENDED
+                  || e.getMessage().contains("label is not to be had"));
       kind = withheld ? Kind.BLOCKED : Kind.CRASHED;
       error = Throwables.getStackTraceAsString(e);
     }

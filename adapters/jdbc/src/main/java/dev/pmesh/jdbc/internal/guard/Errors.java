@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.collect.Iterables;
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -118,6 +119,14 @@ record Errors(Session session, Plans plans) {
       String labels = access.run(footprint.probe().text()).get(0);
       new Clearance(readers(state, plan), footprint, new RowLabels(footprint).addList(labels))
           .deliver();
+    } catch (BlockedException blocked) {
+      // A block is final, and a consumer would drop its record. The next try may well succeed.
+      throw conflict || state.equals(CUT_SHORT)
+          ? session
+              .readers()
+              .refuse(
+                  RefusedException.Reason.CONTENDED, "see 'pmesh why " + blocked.auditId() + "'")
+          : blocked;
     } catch (SQLException unlabelled) {
       // What was cancelled must not run again.
       if (Stop.of(unlabelled) == Stop.STALE && !state.equals(CUT_SHORT)) {
