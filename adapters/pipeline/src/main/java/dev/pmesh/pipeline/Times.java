@@ -32,7 +32,7 @@ final class Times {
           .appendPattern("-MM-dd[ HH:mm:ss")
           .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
           .optionalStart()
-          .appendOffset("+HH:mm:ss", "+00")
+          .appendOffset("+HH:mm:ss", "+00:00:00")
           .appendPattern("]]")
           .appendText(ChronoField.ERA, Map.of(0L, " BC", 1L, ""))
           .toFormatter(Locale.ROOT);
