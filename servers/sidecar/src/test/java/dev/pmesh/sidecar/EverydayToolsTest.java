@@ -169,9 +169,10 @@ class EverydayToolsTest extends Scenario {
                 print(await pool.execute('MERGE INTO t_visits USING (VALUES (9)) v (n) ON id = n WHEN NOT MATCHED THEN INSERT (id) VALUES (n)'))
                 print(await pool.fetchval('SELECT feels FROM t_visits WHERE feel = $1', 'calm'))
                 print(await pool.fetchval('SELECT member FROM t_visits WHERE feel = ANY ($1)', ['cross']))
+                print(await pool.fetchval('SELECT array_agg(id) FROM t_visits WHERE id = ANY ($1)', [9, 99]))
         asyncio.run(main())
         """);
-    assertThat(model.lines()).containsExactly("COPY 1", "MERGE 1", "['calm', 'cross']", "2");
+    assertThat(model.lines()).containsExactly("COPY 1", "MERGE 1", "['calm', 'cross']", "2", "[9]");
   }
 
   @Test
@@ -273,6 +274,6 @@ class EverydayToolsTest extends Scenario {
         """)
             .lines();
 
-    assertThat(seen).containsExactly("[]").doesNotContain(faith);
+    assertThat(seen).containsExactly("[]", "done").doesNotContain(faith);
   }
 }

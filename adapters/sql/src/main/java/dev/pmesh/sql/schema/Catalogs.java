@@ -166,6 +166,7 @@ final class Catalogs {
           case "pg_table_is_visible" -> "pg_class WHERE relnamespace";
           case "pg_type_is_visible" -> "pg_type WHERE typnamespace";
           case "pg_function_is_visible" -> "pg_proc WHERE pronamespace";
+          case "pg_collation_is_visible" -> "pg_collation WHERE collnamespace";
           default -> null;
         };
     return where == null

@@ -8,7 +8,9 @@ import dev.pmesh.sql.schema.SchemaQuery;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,18 @@ record Command(
   static final Command EMPTY = new Command(Kind.EMPTY, "", "", 0, false, null, false, null);
 
   private static final Pattern MAY_LOCK = Pattern.compile("(?i)\\bfor\\b|advisory_");
+
+  /** What drivers send by themselves about a session, and a query that gives the answer. */
+  private static final Map<String, String> KNOWN =
+      Map.of(
+          // A pool resets a session, which holds no lock between its transactions.
+          normal("SELECT pg_advisory_unlock_all()"),
+          "SELECT '' AS pg_advisory_unlock_all",
+          // asyncpg before it looks up a type. It sets the value back unless that was off.
+          normal("SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new"),
+          "SELECT 'off' AS cur, 'off' AS new");
+
+  private static final int LONGEST_KNOWN = 20;
 
   enum Kind {
     EMPTY,
@@ -68,9 +82,9 @@ record Command(
       Kind kind = Copy.isFromTheClient(tokens) ? Kind.WRITE : Kind.READ;
       return new Command(kind, query.sql, verb, query.parameters, false, label, brief, copy);
     }
-    if (tokens.size() == 4 && tokens.is(0, "select", "pg_advisory_unlock_all", "(", ")")) {
-      // A pool sends this to reset a session, which holds no lock between its transactions.
-      return of(Script.splitNative("SELECT '' AS pg_advisory_unlock_all").get(0), label, brief);
+    String answer = tokens.size() < LONGEST_KNOWN ? KNOWN.get(normal(tokens)) : null;
+    if (answer != null) {
+      return of(Script.splitNative(answer).get(0), label, brief);
     }
     Kind kind =
         switch (verb) {
@@ -94,6 +108,16 @@ record Command(
         label,
         brief,
         null);
+  }
+
+  private static String normal(String sql) {
+    return normal(Script.splitNative(sql).get(0));
+  }
+
+  private static String normal(Tokens tokens) {
+    return IntStream.range(0, tokens.size())
+        .mapToObj(at -> tokens.get(at).text())
+        .collect(Collectors.joining(" "));
   }
 
   /** The query of a DECLARE, and any other command itself. */

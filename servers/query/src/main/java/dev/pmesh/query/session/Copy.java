@@ -2,6 +2,7 @@ package dev.pmesh.query.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import dev.pmesh.query.wire.Replies;
 import dev.pmesh.sql.Relation;
@@ -139,8 +140,9 @@ final class Copy {
           format = "binary";
         }
         case "header" -> {
-          header = !copy.is(at + 1, "false") && !copy.is(at + 1, "off");
-          at += !header || copy.is(at + 1, "true") || copy.is(at + 1, "on") ? 1 : 0;
+          String value = Ascii.toLowerCase(copy.get(at + 1).text());
+          header = !value.matches("0|'?(false|off)'?");
+          at += !header || value.matches("1|'?(true|on)'?") ? 1 : 0;
         }
         case "delimiter", "null" -> {
           at = copy.skip(at + 1, "as");

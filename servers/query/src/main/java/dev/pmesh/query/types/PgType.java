@@ -51,6 +51,9 @@ public final class PgType {
     define("timestamp", Oid.TIMESTAMP, Oid.TIMESTAMP_ARRAY, 8, Times.TIMESTAMP);
     define("timestamptz", Oid.TIMESTAMPTZ, Oid.TIMESTAMPTZ_ARRAY, 8, Times.TIMESTAMP);
     define("interval", Oid.INTERVAL, Oid.INTERVAL_ARRAY, 16, Times.INTERVAL);
+    // Drivers look other types up in the catalog, and need these two for that.
+    define("oid", Oid.OID, Oid.OID_ARRAY, 4, Scalars.OID);
+    define("char", Oid.CHAR, Oid.CHAR_ARRAY, 1, Scalars.CHAR);
     // The driver sends these as bytes. In results they are text.
     BY_OID.put(Oid.POINT, new PgType("point", Oid.POINT, 16, Scalars.POINT));
     BY_OID.put(Oid.BOX, new PgType("box", Oid.BOX, 32, Scalars.BOX));

@@ -25,6 +25,14 @@ final class Scalars {
       new Codec(text -> Ints.toByteArray(Integer.parseInt(text)), in -> "" + in.getInt());
   static final Codec INT8 =
       new Codec(text -> Longs.toByteArray(Long.parseLong(text)), in -> "" + in.getLong());
+  static final Codec OID =
+      new Codec(
+          text -> Ints.toByteArray(Integer.parseUnsignedInt(text)),
+          in -> Integer.toUnsignedString(in.getInt()));
+
+  /** The catalog's type of one byte. */
+  static final Codec CHAR = new Codec(Scalars::oneByte, Scalars::oneByte);
+
   static final Codec FLOAT4 =
       new Codec(
           text -> Ints.toByteArray(Float.floatToIntBits(Float.parseFloat(text))),
@@ -59,6 +67,20 @@ final class Scalars {
 
   private static byte[] neverSent(String text) {
     throw new IllegalStateException("only a parameter has this type");
+  }
+
+  /** Zero is printed as nothing, and what is not ASCII in octal. */
+  private static byte[] oneByte(String text) {
+    int value =
+        text.length() > 1 ? Integer.parseInt(text.substring(1), 8) : (text + "\0").charAt(0);
+    return new byte[] {(byte) value};
+  }
+
+  private static String oneByte(ByteBuffer in) {
+    int value = Byte.toUnsignedInt(in.get());
+    return value == 0
+        ? ""
+        : value < 128 ? Character.toString(value) : "\\" + Integer.toOctalString(value);
   }
 
   private static String point(ByteBuffer in) {
