@@ -1,6 +1,8 @@
 -- Creates, indexes and drops the tables of the query engine's clients. A service may call it, so it
--- takes no SQL, and touches only tables whose names start with own_.
-CREATE OR REPLACE FUNCTION pmesh.change_own(changes jsonb) RETURNS void
+-- takes no SQL, and touches only tables whose names start with own_. Every read of a new table carries
+-- the label of whoever named its columns.
+DROP FUNCTION IF EXISTS pmesh.change_own(jsonb);
+CREATE OR REPLACE FUNCTION pmesh.change_own(changes jsonb, label text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   change record;
@@ -25,7 +27,8 @@ BEGIN
           'PRIMARY KEY ' || key)))
         FROM jsonb_to_recordset(change.columns) AS (name text, type text, required boolean)
         WHERE type::regtype IS NOT NULL;
-        PERFORM pmesh.enrol(target::regclass);
+        PERFORM pmesh.enrol(target::regclass), pmesh.bring(target::regclass, label);
+        PERFORM pmesh.raise_floor(id, label) FROM pmesh.tables WHERE rel = target::regclass;
       WHEN 'CREATE INDEX' THEN
         CONTINUE WHEN change.lenient AND EXISTS (SELECT FROM pg_index
           WHERE indrelid = target::regclass AND right(pg_get_indexdef(indexrelid), length(key)) = key);

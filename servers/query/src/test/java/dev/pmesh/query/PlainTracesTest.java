@@ -8,8 +8,8 @@ import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,14 +82,27 @@ class PlainTracesTest extends OnEngine {
   }
 
   @Test
-  void whoeverNamesTheTableLearnsNothingOfItsColumns() throws SQLException {
-    try (Connection ads = connect("marketer");
-        Statement query = ads.createStatement()) {
-      String column =
-          query.executeQuery("SELECT * FROM own_model_scores").getMetaData().getColumnName(1);
-      ExpectedFailure.of(
-          "plain-client-names-and-locks", () -> assertThat(column).isNotEqualTo("quaker"));
+  void whoeverNamesTheTableNeedsTheLabelOfItsColumnsNames() throws SQLException {
+    String all = "SELECT * FROM own_model_scores";
+    for (String query : List.of(all, all + " WHERE 1 = 0")) {
+      try (Connection ads = connect("marketer");
+          Connection matcher = connect("matchmaker");
+          PreparedStatement blocked = ads.prepareStatement(query);
+          PreparedStatement allowed = matcher.prepareStatement(query)) {
+        assertThatThrownBy(blocked::getMetaData).hasMessageContaining("blocked");
+        assertThatThrownBy(blocked::executeQuery).hasMessageContaining("blocked");
+        assertThat(allowed.getMetaData().getColumnName(1)).isEqualTo("quaker");
+        assertThat(rows(allowed.executeQuery())).isEmpty();
+      }
     }
+  }
+
+  @Test
+  void alsoOfATableThatIsMadeFromAQuery() throws SQLException {
+    ask("model", "CREATE TABLE t_made AS SELECT 1 AS sikh");
+    List<String> listed = ask("marketer", COLUMNS);
+    ExpectedFailure.of(
+        "plain-client-names-and-locks", () -> assertThat(listed).doesNotContain("sikh"));
   }
 
   @Test

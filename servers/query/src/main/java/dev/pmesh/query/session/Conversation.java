@@ -226,8 +226,7 @@ final class Conversation {
     Definition change = Definition.of(command.tokens());
     change.requireOwnedBy(client.name(), zone.gate().policy());
     client.receive(command, zone);
-    zone.gate().send(zone.gate().target(change.table()).asStore());
-    transaction.define(change);
+    transaction.define(change, zone.gate().send(zone.gate().target(change.table()).asStore()));
     return change.action();
   }
 

@@ -38,6 +38,8 @@ final class Transaction {
   /** They are made at the commit, as a change of the schema holds up others while it is open. */
   private final List<Definition> definitions = new ArrayList<>();
 
+  private Label ofDefinitions = Label.PUBLIC;
+
   /** The label of all that the client has been sent, and may end it by. */
   private Label told = Label.PUBLIC;
 
@@ -94,7 +96,7 @@ final class Transaction {
     return borrowed;
   }
 
-  void define(Definition change) throws SQLException {
+  void define(Definition change, Label label) throws SQLException {
     requireHealthy();
     if (wrote) {
       throw UntraceableException.unsupported(
@@ -105,6 +107,7 @@ final class Transaction {
           "cannot execute " + change.action() + " in a read-only transaction", "25006");
     }
     definitions.add(change);
+    ofDefinitions = ofDefinitions.join(label);
   }
 
   private Connection borrow() throws SQLException {
@@ -228,12 +231,14 @@ final class Transaction {
         try (Connection alone = warehouse.pool().getConnection()) {
           alone
               .unwrap(RelayedConnection.class)
-              .changeOwnTables(new ObjectMapper().valueToTree(definitions).toString());
+              .changeOwnTables(
+                  new ObjectMapper().valueToTree(definitions).toString(), ofDefinitions);
         }
       }
       committed = commit;
     } finally {
       definitions.clear();
+      ofDefinitions = Label.PUBLIC;
       wrote = false;
       settings.endTransaction(committed);
     }

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Isolation;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Relation;
 import java.lang.reflect.Method;
@@ -200,7 +201,7 @@ final class ConnectionFacade extends Facade {
         }
       }
       case "changeOwnTables" ->
-          Queries.run(physical, "SELECT pmesh.change_own(?::jsonb)", arguments[0]);
+          OwnTables.change(session, (String) arguments[0], (Label) arguments[1]);
       case "setTimeZone" -> setTimeZone((String) arguments[0]);
       case "getMetaData" -> {
         return Descriptions.database(physical, session.visibleSchema(), self);

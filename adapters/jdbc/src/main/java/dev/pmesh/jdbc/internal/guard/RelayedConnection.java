@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.GuardedConnection;
+import dev.pmesh.policy.Label;
 import java.sql.SQLException;
 import java.time.Duration;
 
@@ -26,6 +27,10 @@ public interface RelayedConnection extends GuardedConnection {
    */
   void requireSyntax(String sql) throws SQLException;
 
-  /** Calls {@code pmesh.change_own} with a list in JSON, outside any transaction. */
-  void changeOwnTables(String changes) throws SQLException;
+  /**
+   * Calls {@code pmesh.change_own} with a list in JSON, outside any transaction.
+   *
+   * @param label that of the names in it
+   */
+  void changeOwnTables(String changes, Label label) throws SQLException;
 }

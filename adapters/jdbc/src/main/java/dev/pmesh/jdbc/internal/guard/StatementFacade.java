@@ -295,6 +295,7 @@ final class StatementFacade extends Facade {
                 Optional<Object> description =
                     GuardRole.during(physical, () -> describe(plan, columns));
                 session.requireFresh(plan);
+                OwnTables.checkNames(session.readers(), plan);
                 return description;
               } finally {
                 runner.fetching.set(false);
