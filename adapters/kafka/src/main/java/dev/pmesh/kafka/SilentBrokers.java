@@ -18,6 +18,7 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.internals.Sender;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -61,6 +62,9 @@ public final class SilentBrokers {
    * Kafka would wake its thread for each new batch, which can only wait for that answer too.
    */
   private volatile boolean blocked;
+
+  /** Ends {@link SilentBootstrap#reachInside} at a producer's first poll through this. */
+  private volatile @Nullable Runnable stepOut;
 
   private static final class Link {
     final Node node;
@@ -121,6 +125,7 @@ public final class SilentBrokers {
             (Metadata) read(owner, "metadata"),
             patienceMillis,
             places);
+    watch.stepOut = owner instanceof Sender ? watch.bootstrap.reachInside() : null;
     Object watched =
         Proxy.newProxyInstance(
             KafkaClient.class.getClassLoader(),
@@ -154,6 +159,11 @@ public final class SilentBrokers {
   }
 
   private List<ClientResponse> poll(long timeout, long now) {
+    Runnable once = stepOut;
+    if (once != null) {
+      stepOut = null;
+      once.run();
+    }
     boolean waiting = false;
     int used = 0;
     boolean full = false;

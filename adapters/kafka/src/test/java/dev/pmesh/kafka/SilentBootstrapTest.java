@@ -5,7 +5,7 @@ import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.internal.client.ClientFields;
 import dev.pmesh.kafka.internal.client.SilentBootstrap;
 import dev.pmesh.protocol.tls.Role;
@@ -34,6 +34,7 @@ import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,20 +49,19 @@ class SilentBootstrapTest extends KafkaScenario {
           "socket.connection.setup.timeout.ms", 3_600_000,
           "socket.connection.setup.timeout.max.ms", 3_600_000);
 
+  private String addresses;
   private GuardedKafka kafka;
 
   @BeforeEach
   void listen() throws IOException {
-    StringBuilder addresses = new StringBuilder(broker.bootstrap());
+    addresses = broker.bootstrap();
     for (int i = 0; i < SILENT; i++) {
       var silent = closing(new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
-      addresses.append(",127.0.0.1:").append(silent.getLocalPort());
+      addresses += ",127.0.0.1:" + silent.getLocalPort();
     }
     kafka =
         new GuardedKafka(
-            mesh.enforcer("worker").gate(),
-            broker.credentials(Role.SERVICE, "worker"),
-            addresses.toString());
+            mesh.enforcer("worker").gate(), broker.credentials(Role.SERVICE, "worker"), addresses);
   }
 
   @ParameterizedTest
@@ -108,11 +108,22 @@ class SilentBootstrapTest extends KafkaScenario {
             Arrays.stream(sender.getStackTrace())
                 .anyMatch(frame -> frame.getMethodName().equals("awaitReady")));
     wrapAndSend(producer);
-    // Well past the patience of 1 s. While the bug stands, no wait changes the outcome.
-    Thread.sleep(3000);
-    int tried = connections(producer);
-    ExpectedFailure.of(
-        "kafka-new-producer-waits-for-frozen-broker", () -> assertThat(tried).isEqualTo(SILENT));
+    until(() -> connections(producer) == SILENT);
+  }
+
+  /** One in 13 of these begins with the broker, and so has no wait to end. */
+  @RepeatedTest(3)
+  void oneThatAlreadyWaitsForItsIdSendsThroughTheBrokerThatAnswers() {
+    Map<String, Object> settings =
+        new HashMap<>(KafkaSettings.producer(broker.credentials(Role.OPERATOR, "test"), addresses));
+    settings.putAll(PATIENT);
+    settings.put("request.timeout.ms", 3_600_000);
+    settings.put("delivery.timeout.ms", 7_200_000);
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    closing(() -> producer.close(Duration.ZERO));
+    until(() -> connections(producer) > 0);
+    var sent = SilentBrokers.leftBy(producer).send(new ProducerRecord<>(events, "a"));
+    assertThat(Calls.await(sent).offset()).isZero();
   }
 
   @Test

@@ -4,15 +4,18 @@ import static dev.pmesh.kafka.internal.client.ClientFields.read;
 
 import dev.pmesh.kafka.SilentBrokers;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.MetadataUpdater;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a new client from waiting for a frozen broker. Kafka's picks one bootstrap address, and
@@ -23,6 +26,7 @@ public final class SilentBootstrap {
   private static final int PATIENCE_MILLIS = 1000;
   private static final int LOOK_MILLIS = 100;
   private static final int UNUSED_MILLIS = 10_000;
+  private static final String UPDATER = "metadataUpdater";
   private static final long NEVER = Long.MAX_VALUE;
 
   private final KafkaClient client;
@@ -31,6 +35,7 @@ public final class SilentBootstrap {
   /** Kafka would keep its connections to these for nine minutes, and never use them again. */
   private final Set<String> addresses = new HashSet<>();
 
+  private List<Node> unready = List.of();
   private long usedMillis;
   private long sinceMillis = NEVER;
 
@@ -54,13 +59,42 @@ public final class SilentBootstrap {
               if (method.getName().equals("poll")) {
                 args[0] = bootstrap.beforePoll((long) args[0], (long) args[1]);
               }
-              try {
-                return method.invoke(client, args);
-              } catch (InvocationTargetException e) {
-                throw e.getCause();
-              }
+              return call(method, client, args);
             }));
     return admin;
+  }
+
+  /**
+   * A new producer's thread may be waiting for its id with the bare client already, so this also
+   * acts from inside that client's poll.
+   *
+   * @return ends that, once the thread calls {@link #beforePoll} itself
+   */
+  public Runnable reachInside() {
+    var updater = (MetadataUpdater) read(client, UPDATER);
+    ClientFields.write(
+        client,
+        UPDATER,
+        Proxy.newProxyInstance(
+            MetadataUpdater.class.getClassLoader(),
+            new Class<?>[] {MetadataUpdater.class},
+            (proxy, method, args) -> {
+              if (!method.getName().equals("maybeUpdate")) {
+                return call(method, updater, args);
+              }
+              long timeout = beforePoll(Long.MAX_VALUE, (long) args[0]);
+              return Math.min(timeout, updater.maybeUpdate((long) args[0]));
+            }));
+    client.wakeup();
+    return () -> ClientFields.write(client, UPDATER, updater);
+  }
+
+  private static @Nullable Object call(Method method, Object on, Object[] args) throws Throwable {
+    try {
+      return method.invoke(on, args);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
   }
 
   /** Gives how long the poll may take. */
@@ -68,6 +102,14 @@ public final class SilentBootstrap {
     Cluster cluster = known.get();
     if (!cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty()) {
       sinceMillis = NEVER;
+      // Another may have answered between two looks.
+      if (!unready.isEmpty()) {
+        unready.stream()
+            .filter(n -> !client.isReady(n, now))
+            .map(Node::idString)
+            .forEach(this::leaveIfSilent);
+        unready = List.of();
+      }
       if (!addresses.isEmpty() && now - usedMillis > UNUSED_MILLIS) {
         // Unlike disconnect, close takes an address that was never used.
         addresses.stream().filter(id -> !client.hasInFlightRequests(id)).forEach(client::close);
@@ -79,9 +121,9 @@ public final class SilentBootstrap {
     cluster.nodes().forEach(node -> addresses.add(node.idString()));
     sinceMillis = Math.min(sinceMillis, now);
     if (now - sinceMillis >= PATIENCE_MILLIS) {
-      List<Node> notReady = cluster.nodes().stream().filter(n -> !client.ready(n, now)).toList();
-      if (notReady.size() < cluster.nodes().size()) {
-        notReady.stream().map(Node::idString).forEach(this::leaveIfSilent);
+      unready = cluster.nodes().stream().filter(n -> !client.ready(n, now)).toList();
+      if (unready.size() < cluster.nodes().size()) {
+        unready.stream().map(Node::idString).forEach(this::leaveIfSilent);
       }
     }
     return Math.min(timeout, LOOK_MILLIS);
