@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
@@ -55,12 +56,6 @@ final class Produce {
   /** What the brokers that pmesh starts take, less some room. */
   private static final int LABELLED_BYTES = 2_000_000;
 
-  /** How many batches brokers know as repeats. One that needs more is its client's to split. */
-  private static final int REMEMBERED = 5;
-
-  /** A guess that is the same for a batch's retry, which brokers must get in the same pieces. */
-  private static final long LABEL_BYTES = 64;
-
   /** With less, a broker's crash would lose records that the program takes for stored. */
   private static final short ALL_COPIES = -1;
 
@@ -79,19 +74,18 @@ final class Produce {
     @Nullable PartitionProduceResponse answer;
     long stored;
 
-    /** How many pieces the batch goes in, if it is too large for its topic whole. */
-    int parts = 1;
+    /** What to send next, each time that the batch is too large for its topic. */
+    final Deque<Supplier<List<MemoryRecords>>> smaller = new ArrayDeque<>();
 
     void answered(PartitionProduceResponse piece) {
       MemoryRecords sent = pieces.remove();
       if (piece.errorCode() == Errors.MESSAGE_TOO_LARGE.code()
-          && parts > 1
-          && parts <= REMEMBERED) {
-        pieces.addAll(Batches.split(sent.firstBatch(), parts, BATCH_BYTES));
-        parts = 1;
+          && pieces.isEmpty()
+          && !smaller.isEmpty()) {
+        pieces.addAll(smaller.remove().get());
         return;
       }
-      parts = 1;
+      smaller.clear();
       if (answer == null || piece.errorCode() != Errors.NONE.code()) {
         answer = piece;
       } else if (piece.baseOffset() != answer.baseOffset() + stored) {
@@ -141,7 +135,10 @@ final class Produce {
     }
   }
 
-  /** A batch stays whole if it can, since brokers know only five as repeats. */
+  /**
+   * An idempotent producer's batch stays whole, since brokers know only five as repeats. If it is
+   * too large even packed, it is its client's to split.
+   */
   private void label(Topic topic, int partition, RecordBatch batch, Lane lane) {
     batch.ensureValid();
     List<Record> records = ImmutableList.copyOf(batch);
@@ -159,8 +156,15 @@ final class Produce {
       }
     }
     if (denied.isEmpty()) {
-      lane.pieces.add(Batches.packedIfOver(LABELLED_BYTES, labelled.build()));
-      lane.parts = 1 + (int) ((batch.sizeInBytes() + LABEL_BYTES * records.size()) / BATCH_BYTES);
+      MemoryRecords whole = Batches.packedIfOver(LABELLED_BYTES, labelled.build());
+      lane.pieces.add(whole);
+      if (!whole.firstBatch().isCompressed()) {
+        lane.smaller.add(() -> List.of(Batches.packedIfOver(0, whole)));
+      }
+      int parts = 1 + whole.sizeInBytes() / BATCH_BYTES;
+      if (parts > 1 && !batch.hasProducerId()) {
+        lane.smaller.add(() -> Batches.split(whole.firstBatch(), parts, BATCH_BYTES));
+      }
       return;
     }
     List<BatchIndexAndErrorMessage> culprits = new ArrayList<>();
