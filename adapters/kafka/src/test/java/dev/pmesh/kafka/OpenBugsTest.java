@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest extends KafkaScenario {
 
   @Test
-  void aClientThatPosesAsTheAdapterReadsWhatItsServiceMayNot() {
+  void aClientThatPosesAsTheAdapterReadsWhatItsServiceMayNotFromAMixedTopic() {
     emit("faith", RELIGION);
     List<String> read = new CopyOnWriteArrayList<>();
     try (var stock = kafka("ads").clients().reader()) {

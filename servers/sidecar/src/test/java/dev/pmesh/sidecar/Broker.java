@@ -40,6 +40,11 @@ final class Broker implements AutoCloseable {
     kafka = LocalKafka.start(dir, 1, issuer);
     brokers = Brokers.connect(operator, kafka.bootstrap());
     brokers.awaitReady(1, Duration.ofMinutes(3));
+    openAll();
+  }
+
+  /** Opens each topic to every service. */
+  void openAll() {
     brokers.applyAcls(
         Policy.EMPTY.next(
             "{purposes: [any], categories: {any: {owner: test}}, destinations: {" + TOPICS + "}}"));

@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -31,8 +33,10 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -47,12 +51,14 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** To a stock client, a sidecar is a broker that holds only the permitted records. */
 class TruthfulBrokerTest extends BrokerScenario {
@@ -415,9 +421,17 @@ class TruthfulBrokerTest extends BrokerScenario {
     assertThat(blockedDestinations()).hasSize(2);
   }
 
-  @Test
-  void fullBatchesThatAreSentAgainAreKnownAsRepeats() throws Exception {
-    String topic = broker.topic("out");
+  private static String topicOfAtMost(int bytes) {
+    String topic = broker.topic("out") + "-small";
+    var limit = Map.of("max.message.bytes", "" + bytes);
+    broker.brokers.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(limit)));
+    return topic;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullBatchesThatAreSentAgainAreKnownAsRepeats(boolean kafkasOwnLimit) throws Exception {
+    String topic = kafkasOwnLimit ? topicOfAtMost(1_048_588) : broker.topic("out");
     HostAndPort address = HostAndPort.fromString(broker.behind(rig.sidecar(mesh, "model")));
     SimpleRecord[] records = new SimpleRecord[9000];
     Random random = new Random(1);
@@ -482,20 +496,22 @@ class TruthfulBrokerTest extends BrokerScenario {
     ExpectedFailure.of("one-block-fails-batch", () -> assertThat(told.get(1)).isEqualTo("sent"));
   }
 
-  @Test
-  void aFullBatchPassesInPiecesWhereItsTopicHasKafkasOwnLimit() throws Exception {
-    String topic = broker.topic("out") + "-small";
-    var limit = Map.of("max.message.bytes", "1048588");
-    broker.brokers.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(limit)));
+  /** The lower limit takes the batch as the program sent it, and not with labels even if packed. */
+  @ParameterizedTest
+  @CsvSource({"1048588, True", "1048588, False", "1000000, False"})
+  void aFullBatchPassesWhereItsTopicTakesOnlyAMegabyte(int limit, String idempotent)
+      throws Exception {
+    String topic = topicOfAtMost(limit);
     String script =
         """
         values = [os.urandom(90) for _ in range(10000)]
-        producer = Producer({**brokers, 'enable.idempotence': True, 'linger.ms': 60000})
+        producer = Producer({**brokers, 'enable.idempotence': sys.argv[2] == 'True', 'linger.ms': 60000})
         send(producer, sys.argv[1], b'first')
         send(producer, sys.argv[1], *values)
         print([each.value() for each in read(sys.argv[1], 1 + len(values))][1:] == values)
         """;
-    assertThat(python("model", script, topic).lines()).containsExactly("sent", "sent", "True");
+    assertThat(python("model", script, topic, idempotent).lines())
+        .containsExactly("sent", "sent", "True");
   }
 
   @Test
@@ -504,5 +520,74 @@ class TruthfulBrokerTest extends BrokerScenario {
     assertThat(mesh.registry().compareAndSet(key, null, mesh.label("city").encode())).isTrue();
     String topic = topicWith("birth", "town");
     assertThat(next(consumer(broker.behind(rig.sidecar(mesh, "ads")), topic))).isEqualTo("town");
+  }
+
+  @Test
+  void anIdempotentProducerSplitsABatchThatIsTooLargeEvenPacked() throws Exception {
+    String topic = topicOfAtMost(500_000);
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.behind(rig.sidecar(mesh, "model")),
+            "linger.ms",
+            60_000,
+            "batch.size",
+            1_000_000);
+    var producer =
+        rig.keep(new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer()));
+    Random random = new Random(1);
+    List<Future<RecordMetadata>> sends = new ArrayList<>();
+    for (int i = 0; i < 900; i++) {
+      byte[] value = new byte[1000];
+      random.nextBytes(value);
+      sends.add(producer.send(new ProducerRecord<>(topic, value)));
+    }
+    producer.flush();
+    for (int i = 0; i < sends.size(); i++) {
+      assertThat(sends.get(i).get().offset()).isEqualTo(i);
+    }
+  }
+
+  @Test
+  void anOffsetTakesAsMuchMetadataAsOnStockBrokers() throws Exception {
+    var partition = new TopicPartition(topicWith("faith"), 0);
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.behind(rig.sidecar(mesh, "model")),
+            "group.id",
+            partition.topic(),
+            "enable.auto.commit",
+            false);
+    var consumer =
+        rig.keep(new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer()));
+    String note = "n".repeat(4096);
+    consumer.commitSync(Map.of(partition, new OffsetAndMetadata(1, note)));
+    assertThat(consumer.committed(Set.of(partition)).get(partition).metadata()).isEqualTo(note);
+  }
+
+  @Test
+  void aTopicThatTheBrokersKeepFromItsServiceIsEmptyAndComesOnceItIsOpened() throws Exception {
+    String closed = topicWith("open");
+    String open = topicWith("town");
+    String strict = POLICY + "  " + closed + ": [religion]\n";
+    mesh.apply(strict);
+    broker.brokers.applyAcls(mesh.policy());
+    try {
+      var consumer = consumer(broker.behind(rig.sidecar(mesh, "ads")), closed);
+      var partition = new TopicPartition(closed, 0);
+      consumer.assign(List.of(partition, new TopicPartition(open, 0)));
+      assertThat(next(consumer)).isEqualTo("town");
+      assertThat(consumer.offsetsForTimes(Map.of(partition, 0L)).get(partition)).isNull();
+      await().atMost(PATIENCE).until(() -> !blockedDestinations().isEmpty());
+
+      mesh.apply(strict.replace("allow: [matchmaking]", "allow: [matchmaking, ads]"));
+      assertThat(consumer.poll(Duration.ofSeconds(1))).isEmpty();
+      broker.openAll();
+      assertThat(next(consumer)).isEqualTo("open");
+      assertThat(blockedDestinations()).containsExactly("ads");
+    } finally {
+      broker.openAll();
+    }
   }
 }

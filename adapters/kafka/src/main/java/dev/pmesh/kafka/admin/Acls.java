@@ -51,6 +51,9 @@ final class Acls {
       wanted.addAll(use(adapter));
       topics.forEach(topic -> wanted.add(allow(topic, adapter, AclOperation.DESCRIBE_CONFIGS)));
     }
+    if (names.certified()) {
+      wanted.addAll(Readers.of(policy));
+    }
     return wanted;
   }
 
@@ -66,7 +69,7 @@ final class Acls {
     return present.stream()
         .filter(
             acl ->
-                (isForEnforcers(acl) && !wanted.contains(acl))
+                ((isForEnforcers(acl) || Readers.isOne(acl)) && !wanted.contains(acl))
                     || (isPlainWriter(names, acl, acl.pattern().name()) && isBypass(acl))
                     || (hasBaseline && baseline.contains(acl)))
         .toList();
@@ -123,6 +126,7 @@ final class Acls {
     if (entry.permissionType() != AclPermissionType.ALLOW
         || HARMLESS.contains(entry.operation())
         || entry.principal().equals(names.operator())
+        || (names.certified() && Readers.isOne(acl))
         || (names.adapters().contains(entry.principal()) && CHECKED.contains(entry.operation()))) {
       return false;
     }
@@ -163,9 +167,10 @@ final class Acls {
 
   static String describe(AclBinding acl) {
     ResourcePattern pattern = acl.pattern();
-    return "%s may %s %s %s%s"
+    return "%s %s %s %s %s%s"
         .formatted(
             acl.entry().principal(),
+            acl.entry().permissionType() == AclPermissionType.DENY ? "may not" : "may",
             acl.entry().operation(),
             pattern.resourceType(),
             pattern.name(),

@@ -1,9 +1,11 @@
 package dev.pmesh.kafka.admin;
 
 import static dev.pmesh.kafka.admin.Calls.await;
+import static java.util.Comparator.comparing;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Ordering;
 import com.google.common.collect.Sets;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.SilentBrokers;
@@ -42,6 +44,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
@@ -288,10 +291,14 @@ public final class Brokers implements AutoCloseable {
     if (added.isEmpty() && removed.isEmpty()) {
       return;
     }
-    for (List<AclBinding> some : Iterables.partition(removed, ACLS_A_CALL)) {
+    // A denial for all but a topic's readers is there only while they are listed.
+    Ordering<AclBinding> denialsLast =
+        Ordering.from(comparing(acl -> acl.entry().permissionType() == AclPermissionType.DENY));
+    for (List<AclBinding> some :
+        Iterables.partition(denialsLast.reverse().sortedCopy(removed), ACLS_A_CALL)) {
       await(admin.deleteAcls(some.stream().map(AclBinding::toFilter).toList()).all());
     }
-    for (List<AclBinding> some : Iterables.partition(added, ACLS_A_CALL)) {
+    for (List<AclBinding> some : Iterables.partition(denialsLast.sortedCopy(added), ACLS_A_CALL)) {
       await(admin.createAcls(some).all());
     }
     until(

@@ -36,6 +36,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
@@ -113,10 +114,12 @@ final class Fetch {
     response.nodeEndpoints().clear();
     labels.forget();
     IdentityHashMap<PartitionData, List<Part>> screened = new IdentityHashMap<>();
+    boolean denied = false;
     try {
       for (FetchableTopicResponse topic : response.responses()) {
         for (PartitionData partition : topic.partitions()) {
           partition.setCurrentLeader(new FetchResponseData.LeaderIdAndEpoch());
+          denied |= hideDenial(proxy.guard.topic(topic.topic()), partition);
           FetchPartition wanted =
               requireNonNull(
                   asked.get(new TopicPartition(topic.topic(), partition.partitionIndex())));
@@ -131,11 +134,25 @@ final class Fetch {
       }
     }
     screened.forEach((partition, parts) -> partition.setRecords(settle(parts)));
-    if (bytes > 0
+    if ((bytes > 0 || denied)
         && screened.keySet().stream().allMatch(each -> FetchResponse.recordsSize(each) == 0)) {
       Uninterruptibles.sleepUninterruptibly(Conversation.PAUSE);
     }
     return response;
+  }
+
+  /**
+   * A stock client dies of a denial. A topic that the policy closes has no record for it, and one
+   * whose ACLs lag behind the policy is unavailable.
+   */
+  private boolean hideDenial(Topic topic, PartitionData partition) {
+    if (partition.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()
+        || topic.under(gate.policy()).source() == null) {
+      return false;
+    }
+    partition.setErrorCode(
+        (proxy.closedTopics.denied(topic) ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER).code());
+    return true;
   }
 
   /**

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.kafka.internal.label.ClosedTopics;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.protocol.tls.Credentials;
@@ -48,6 +49,7 @@ public final class KafkaProxy implements Closeable {
   final Program program;
   final Guard guard;
   final Transactions transactions;
+  final ClosedTopics closedTopics;
 
   /** The records at which partitions have stopped, once that is in the audit. */
   final Set<String> stops = ConcurrentHashMap.newKeySet();
@@ -65,6 +67,7 @@ public final class KafkaProxy implements Closeable {
     this.program = program;
     this.owner = owner;
     this.transactions = new Transactions(program.gate());
+    this.closedTopics = new ClosedTopics(program.gate());
     this.guard = new Guard(program.gate(), new Clients(own, brokers, Clients.Proof.MARK));
     this.tls = own.sslContext(peer -> peer.role() == Role.STORE);
     List<HostAndPort> all =

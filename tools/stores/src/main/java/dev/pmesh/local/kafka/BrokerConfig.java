@@ -56,7 +56,7 @@ final class BrokerConfig {
     config.put("principal.builder.class", Principals.class.getName());
     // The builder has them already. Here the doctor can read them, as on any other broker.
     config.put("ssl.principal.mapping.rules", Principals.RULES);
-    config.put("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+    config.put("authorizer.class.name", TopicReaders.class.getName());
     config.put("allow.everyone.if.no.acl.found", "false");
     config.put("super.users", "User:store;User:operator");
     config.put("auto.create.topics.enable", "false");
@@ -74,6 +74,8 @@ final class BrokerConfig {
     config.put("unclean.leader.election.enable", "false");
     // Room for the labels of a full batch. In pieces, its retry may not be known as a repeat.
     config.put("message.max.bytes", Integer.toString(2 << 20));
+    // Room for the label that a sidecar adds to metadata of the usual 4,096 characters.
+    config.put("offset.metadata.max.bytes", Integer.toString(16 << 10));
   }
 
   /** {@link PeerWatch} notices most failures first. These timeouts catch the rest. */

@@ -27,7 +27,15 @@ public final class Principals extends DefaultKafkaPrincipalBuilder {
    * Adapters share one principal, since each checks its own transfers: the ACLs then grow with the
    * topics and not with the fleet.
    */
-  private static final KafkaPrincipal ADAPTER = user("service");
+  static final class Adapter extends KafkaPrincipal {
+    /** For {@link TopicReaders}. */
+    final String service;
+
+    Adapter(String service) {
+      super(USER_TYPE, "service");
+      this.service = service;
+    }
+  }
 
   /** Kafka makes a builder for each connection, and asks it at every request. */
   private @Nullable KafkaPrincipal known;
@@ -53,7 +61,7 @@ public final class Principals extends DefaultKafkaPrincipalBuilder {
       // A service's certificate alone makes a plain peer.
       case SERVICE ->
           KafkaAdapterMark.isOn(tls.session()) || client.name().equals(ONLY_ADAPTERS)
-              ? ADAPTER
+              ? new Adapter(client.name())
               : plain;
       case PLAIN -> plain;
       // No ACL mentions these.

@@ -9,6 +9,7 @@ import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.kafka.admin.TopicDecisions;
 import dev.pmesh.kafka.internal.call.Floors;
 import dev.pmesh.kafka.internal.call.Membership;
+import dev.pmesh.kafka.internal.label.ClosedTopics;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.kafka.internal.produce.Writer;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
   private final List<String> topics;
   private final Lanes lanes;
   private final LabelReader labels;
+  private final ClosedTopics closed;
   private final Backlog backlog;
   private final Delivery<?, ?> delivery;
   private final Announcer announcer;
@@ -93,6 +96,7 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
     this.topics = wanted.topics();
     this.lanes = new Lanes(kafka, wanted);
     this.labels = kafka.labelReader();
+    this.closed = new ClosedTopics(kafka.gate());
     this.backlog =
         new Backlog(kafka.gate(), labels, lanes, listeners.blocked(), listeners.stopped());
     this.delivery = new Delivery<>(backlog, lanes, wanted);
@@ -299,8 +303,26 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
       positions.begin(missing);
     } catch (OffsetOutOfRangeException outside) {
       positions.recover(outside);
+    } catch (TopicAuthorizationException denied) {
+      waitFor(denied);
     }
     return ConsumerRecords.empty();
+  }
+
+  /** The consumer's other topics go on, and these keep their offsets until they are opened. */
+  private void waitFor(TopicAuthorizationException denied) {
+    List<Lane> waiting =
+        lanes.consumer().assignment().stream()
+            .filter(partition -> denied.unauthorizedTopics().contains(partition.topic()))
+            .map(lanes::of)
+            .toList();
+    if (waiting.isEmpty()) {
+      throw denied;
+    }
+    for (Lane lane : waiting) {
+      lanes.rest(lane);
+      closed.denied(lane.topic);
+    }
   }
 
   private void backOff(RuntimeException cause) {

@@ -10,6 +10,7 @@ import dev.pmesh.kafka.admin.TopicDecisions;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Lost;
 import dev.pmesh.kafka.internal.client.Retention;
+import dev.pmesh.kafka.internal.label.ClosedTopics;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.kafka.internal.label.Topic;
@@ -100,6 +101,9 @@ final class Changelog implements AutoCloseable {
       catchUp(reading);
     } catch (RuntimeException | Error e) {
       writer.close();
+      if (e instanceof TopicAuthorizationException) {
+        new ClosedTopics(kafka.gate()).denied(topic);
+      }
       throw e;
     }
     foreignAccepted = foreign;
