@@ -153,6 +153,9 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   @Override
   public void sendOffsetsToTransaction(
       Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
+    if (offsets.values().stream().anyMatch(offset -> !offset.metadata().isEmpty())) {
+      throw new IllegalArgumentException("an offset's metadata would travel without a label");
+    }
     writer.sendOffsetsToTransaction(offsets, group);
   }
 

@@ -65,7 +65,12 @@ class PositionTest extends KafkaScenario {
     awaitCommitted(1);
     var offsets = broker.brokers.admin().listConsumerGroupOffsets(group());
     assertThat(Calls.await(offsets.partitionsToOffsetAndMetadata()).values())
-        .containsExactly(new OffsetAndMetadata(1, Optional.of(0), ""));
+        .singleElement()
+        .returns(1L, OffsetAndMetadata::offset)
+        .returns(Optional.of(0), OffsetAndMetadata::leaderEpoch)
+        .extracting(OffsetAndMetadata::metadata)
+        .asString()
+        .matches("pm1/\\p{XDigit}{8}/\\Q" + Calls.topicId(broker.brokers.admin(), events) + "\\E");
   }
 
   @ParameterizedTest

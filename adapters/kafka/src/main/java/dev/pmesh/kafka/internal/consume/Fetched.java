@@ -39,7 +39,7 @@ final class Fetched {
 
   /** The position of this record, or with 1 of the next, and the epoch that proves it. */
   OffsetAndMetadata at(int ahead) {
-    return new OffsetAndMetadata(raw.offset() + ahead, raw.leaderEpoch(), "");
+    return new OffsetAndMetadata(raw.offset() + ahead, raw.leaderEpoch(), lane.topicMark);
   }
 
   String reference() {

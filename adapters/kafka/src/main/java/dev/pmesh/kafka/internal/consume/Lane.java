@@ -30,6 +30,9 @@ final class Lane {
    */
   Optional<Integer> epoch = Optional.empty();
 
+  /** Which topic of its name the offsets are of: see {@link TopicIds}. */
+  String topicMark = TopicIds.UNKNOWN;
+
   /** Whether the listener has yet to take the partition. */
   boolean heldBack;
 
@@ -75,7 +78,7 @@ final class Lane {
   }
 
   OffsetAndMetadata at(long offset) {
-    return new OffsetAndMetadata(offset, epoch, "");
+    return new OffsetAndMetadata(offset, epoch, topicMark);
   }
 
   void doneUpTo(OffsetAndMetadata position) {

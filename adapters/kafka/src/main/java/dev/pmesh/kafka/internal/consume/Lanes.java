@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -21,6 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class Lanes implements AutoCloseable {
   private final Map<String, Object> settings;
   private final Map<TopicPartition, Lane> held = new HashMap<>();
   private Consumer<byte[], byte[]> consumer;
+  private TopicIds ids;
   private @Nullable Writer stateWriter;
   private boolean committing;
   private @Nullable Exception commitFailure;
@@ -62,6 +65,7 @@ final class Lanes implements AutoCloseable {
     var values = StandIn.ForBytes.of(List.of(wanted.values()));
     this.members = () -> kafka.clients().member(wanted.group(), settings, keys, values);
     this.consumer = members.get();
+    this.ids = new TopicIds(consumer);
     this.terms = new Terms(kafka.clients(), patience());
   }
 
@@ -154,6 +158,7 @@ final class Lanes implements AutoCloseable {
       settings.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
     }
     consumer = members.get();
+    ids = new TopicIds(consumer);
   }
 
   Lane of(TopicPartition partition) {
@@ -171,6 +176,46 @@ final class Lanes implements AutoCloseable {
   void release(Collection<TopicPartition> partitions) {
     partitions.forEach(held::remove);
     unconfirmed.drop(partitions);
+  }
+
+  /**
+   * Those whose offsets are of an earlier topic of their name, each with the present one's mark.
+   *
+   * @param brokers is asked before that is believed, as the client may be the one that is behind
+   */
+  Map<Lane, String> ofRemadeTopics(Function<String, Uuid> brokers) {
+    Map<Lane, String> remade = new HashMap<>();
+    Map<String, String> asked = new HashMap<>();
+    for (Lane lane : held.values()) {
+      String seen = ids.markOf(lane.topic.name);
+      if (seen.equals(TopicIds.UNKNOWN) || seen.equals(lane.topicMark)) {
+        continue;
+      }
+      if (!ids.isOfThisCluster(lane.topicMark)) {
+        lane.topicMark = seen;
+        continue;
+      }
+      String present =
+          asked.computeIfAbsent(lane.topic.name, name -> ids.markOf(brokers.apply(name)));
+      if (!present.equals(lane.topicMark)) {
+        remade.put(lane, present);
+      }
+    }
+    return remade;
+  }
+
+  /**
+   * Forgets all of a partition's offsets, and gives the lane that reads it from its first record.
+   */
+  Lane startOver(Lane old, String topicMark) {
+    consumer.seekToBeginning(List.of(old.partition));
+    release(List.of(old.partition));
+    Lane lane = of(old.partition);
+    lane.topicMark = topicMark;
+    lane.heldBack = old.heldBack;
+    lane.commitMayArrive = old.commitMayArrive;
+    resume();
+    return lane;
   }
 
   /** Stops fetching a partition. It will start again with this record. */
@@ -196,6 +241,9 @@ final class Lanes implements AutoCloseable {
             (partition, committed) -> {
               if (committed != null && of(partition).done == Lane.NONE) {
                 of(partition).epoch = committed.leaderEpoch();
+                if (ids.isOfThisCluster(committed.metadata())) {
+                  of(partition).topicMark = committed.metadata();
+                }
               }
             });
   }
@@ -353,7 +401,10 @@ final class Lanes implements AutoCloseable {
         .committed(consumer.assignment(), COMMIT_LIMIT)
         .forEach(
             (partition, committed) -> {
-              if (committed != null && committed.offset() > of(partition).done) {
+              if (committed != null
+                  && committed.offset() > of(partition).done
+                  && (committed.metadata().equals(of(partition).topicMark)
+                      || !ids.isOfThisCluster(committed.metadata()))) {
                 ahead.put(partition, committed);
               }
             });

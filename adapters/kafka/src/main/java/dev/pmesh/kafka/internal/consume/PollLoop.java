@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Comparators;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.kafka.admin.TopicDecisions;
 import dev.pmesh.kafka.internal.call.Floors;
@@ -293,6 +294,7 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
         }
       }
     }
+    positions.followRemadeTopics(topic -> Calls.topicId(labels.admin(), topic));
     positions.noteBeginnings();
   }
 

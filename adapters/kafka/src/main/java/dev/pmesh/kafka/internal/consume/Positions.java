@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +48,7 @@ final class Positions {
   }
 
   void beforePoll() {
-    if (start.passesRecordsOver()) {
+    if (start.dependsOnTheGroup()) {
       group.look(lanes.consumer());
     }
   }
@@ -55,7 +57,7 @@ final class Positions {
     Set<TopicPartition> partitions = new HashSet<>(missing.partitions());
     Consumer<?, ?> consumer = lanes.consumer();
     for (TopicPartition partition : missing.partitions()) {
-      if (start.passesRecordsOver() && !group.isYoungerThan(partition)) {
+      if (start.dependsOnTheGroup() && !group.isYoungerThan(partition)) {
         LOG.info("{} is new to its group, which reads it from its first record", partition);
         consumer.seekToBeginning(List.of(partition));
         partitions.remove(partition);
@@ -84,6 +86,20 @@ final class Positions {
     if (start.type() != Start.Type.EARLIEST) {
       partitions.forEach(partition -> beginning.add(lanes.of(partition)));
     }
+  }
+
+  /** Call between a poll and the hand-over of its records, which may be from the wrong place. */
+  void followRemadeTopics(Function<String, Uuid> brokers) {
+    lanes
+        .ofRemadeTopics(brokers)
+        .forEach(
+            (lane, mark) -> {
+              LOG.warn(
+                  "{} was deleted and made again, and is read from its first record", lane.name);
+              backlog.drop(List.of(lane.partition));
+              group.began(lane.partition);
+              beginning.add(lanes.startOver(lane, mark));
+            });
   }
 
   /**

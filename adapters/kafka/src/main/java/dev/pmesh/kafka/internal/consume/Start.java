@@ -32,8 +32,9 @@ record Start(Start.Type type, Duration ago) {
     };
   }
 
-  boolean passesRecordsOver() {
-    return type == Type.LATEST || type == Type.BY_DURATION;
+  /** Whether a new group begins otherwise than a partition that a group gains later. */
+  boolean dependsOnTheGroup() {
+    return type != Type.EARLIEST;
   }
 
   private static Duration durationIn(String chosen) {

@@ -288,9 +288,6 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
 
   public void sendOffsetsToTransaction(
       Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
-    if (offsets.values().stream().anyMatch(offset -> !offset.metadata().isEmpty())) {
-      throw new IllegalArgumentException("an offset's metadata would travel without a label");
-    }
     wire.sendOffsetsToTransaction(offsets, group);
   }
 

@@ -1,0 +1,130 @@
+package dev.pmesh.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.kafka.admin.Calls;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group gets every record of a topic that an operator makes again, or gives more partitions. */
+class ChangedTopicsTest extends KafkaScenario {
+  private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+
+  @AfterEach
+  void release() {
+    released.complete(null);
+  }
+
+  private GuardedConsumer read(Map<String, ?> settings) {
+    return closing(
+        consumer("worker", events).settings(settings).start(record -> seen.add(record.value())));
+  }
+
+  private void remakeWith(String... values) {
+    Calls.await(broker.brokers.admin().deleteTopics(List.of(events)).all());
+    until(() -> !broker.brokers.topics().contains(events));
+    broker.brokers.createTopics(Map.of(events, 1));
+    gateway = producer("gateway");
+    List.of(values).forEach(this::emit);
+  }
+
+  private OffsetAndMetadata committed() {
+    var offsets = broker.brokers.admin().listConsumerGroupOffsets(group("worker", events));
+    return Calls.await(offsets.partitionsToOffsetAndMetadata()).get(new TopicPartition(events, 0));
+  }
+
+  private void commit(OffsetAndMetadata position) {
+    var offsets = Map.of(new TopicPartition(events, 0), position);
+    var admin = broker.brokers.admin();
+    Calls.await(admin.alterConsumerGroupOffsets(group("worker", events), offsets).all());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"classic, 1", "classic, 3", "consumer, 1", "consumer, 3"})
+  void aTopicThatIsMadeAgainUnderABusyHandlerIsReadFromItsFirstRecord(String protocol, int count) {
+    List.of("a", "b").forEach(this::emit);
+    closing(
+        consumer("worker", events)
+            .settings(Map.of("group.protocol", protocol))
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  if (record.value().equals("b")) {
+                    released.join();
+                  }
+                }));
+    expect(seen, "a", "b");
+    String[] later = List.of("x", "y", "z").subList(0, count).toArray(String[]::new);
+    remakeWith(later);
+    release();
+    until(() -> seen.contains(later[count - 1]));
+    assertThat(seen.subList(2, seen.size())).startsWith(later);
+    awaitCommitted(count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void aLateCommitForTheEarlierTopicPassesNothingOver(String protocol) {
+    Map<String, ?> settings = Map.of("group.protocol", protocol);
+    List.of("a", "b").forEach(this::emit);
+    GuardedConsumer first = read(settings);
+    awaitCommitted(2);
+    first.close();
+    OffsetAndMetadata late = committed();
+    remakeWith("x", "y", "z");
+    commit(late);
+
+    GuardedConsumer second = read(settings);
+    expect(seen, "a", "b", "x", "y", "z");
+    second.close();
+    emit("next");
+    read(settings);
+    expect(seen, "a", "b", "x", "y", "z", "next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "an application's", "pm1/00000000/of-another-cluster"})
+  void anOffsetThatAnOperatorOrAMirrorHasSetStands(String metadata) {
+    List.of("a", "b").forEach(this::emit);
+    commit(new OffsetAndMetadata(1, metadata));
+    read(Map.of());
+    expect(seen, "b");
+  }
+
+  @Test
+  void withNoResetOnlyANewGroupWaitsForAnOffset() {
+    Map<String, ?> none = Map.of("auto.offset.reset", "none", "metadata.max.age.ms", 200);
+    List<String> errors = errors();
+    List.of("a", "b").forEach(this::emit);
+    GuardedConsumer first = read(none);
+    until(() -> errors.stream().anyMatch(line -> line.contains("no reset policy")));
+    first.close();
+    assertThat(seen).isEmpty();
+
+    commit(new OffsetAndMetadata(1));
+    closing(
+        consumer("worker", events)
+            .settings(none)
+            .deadLetters(broker.topic("dead", 1))
+            .retries(broker.topic("retry", 2), 1)
+            .start(record -> seen.add(record.value())));
+    expect(seen, "b");
+    var more = Map.of(events, NewPartitions.increaseTo(2));
+    Calls.await(broker.brokers.admin().createPartitions(more).all());
+    gateway = producer("gateway");
+    emit(new ProducerRecord<>(events, 1, "key", "in a new partition"));
+    expect(seen, "b", "in a new partition");
+  }
+}
