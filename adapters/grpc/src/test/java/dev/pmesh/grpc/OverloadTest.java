@@ -1,5 +1,6 @@
 package dev.pmesh.grpc;
 
+import dev.pmesh.expected.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
@@ -108,6 +109,17 @@ class OverloadTest {
     assertThat(surge.completed[0] + surge.completed[1]).isGreaterThan(20 * CAPACITY / 2);
     offer(0.5, 5);
     assertThat(offer(0.5, 10).refused).containsOnly(0);
+  }
+
+  @Test
+  void soIsOneThatNeedsNearlyAllOfItsDeadline() {
+    storeMillis = 950;
+    assertThat(offer(0.5, 30).refused).containsOnly(0);
+    Tally surge = offer(3, 20);
+    offer(0.5, 5);
+    assertThat(offer(0.5, 10).refused).containsOnly(0);
+    int completed = surge.completed[0] + surge.completed[1];
+    ExpectedFailure.of("admission-refuses-slow-calls", () -> assertThat(completed).isGreaterThan(20 * CAPACITY / 2));
   }
 
   @ParameterizedTest

@@ -325,4 +325,18 @@ class BareItemsTest extends TasksScenario {
     assertThat(queue).hasSize(1);
     ExpectedFailure.of("kafka-input-held", () -> assertThat(call.isConfirmed()).isTrue());
   }
+
+  @Test
+  void aRegistryInAQueueHoldsItsInput() {
+    var kinds = new ConcurrentLinkedQueue<String>();
+    Attempt call =
+        callThat(
+            () -> {
+              if (!kinds.contains("like")) {
+                kinds.add("like");
+              }
+            });
+    assertThat(kinds).hasSize(1);
+    ExpectedFailure.of("queue-as-list-stops-commits", () -> assertThat(call.isConfirmed()).isTrue());
+  }
 }
