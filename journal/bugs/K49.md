@@ -1,33 +1,34 @@
-# Services could change topics' settings
-
-**Fixed,** but for posing as the adapter, which is outside the promises. Services have `DESCRIBE_CONFIGS` in place of `ALTER_CONFIGS`, so this holds on stock brokers too, and `SettingsHook` is deleted.
-An operator runs `pmesh kafka create --changelog`, and a state refuses a topic that expires with that command. Changelogs that an earlier release opened are unlimited already.
-
-**Test.** `AccessTest.anAdapterCannotChangeATopicsSettingsAndAnOperatorCan`, which has the case that was expected to fail, and `KeyedStateTest.aStateOpensOnlyOnceAnOperatorHasKeptItsChangelogFromExpiring`.
-
-## Before that
+# Any service's certificate could read every topic
 
 **Found by.** It was a known limit at 175101c.
 
-**How it showed.** Any adapter could shorten the retention of any topic in the policy, or have it compacted.
+**How it showed.** A stock consumer with the certificate of `ads` asked for the adapter's server name, and read a faith with no check and no audit record. Earlier, any adapter could also shorten a topic's retention.
 
-**Cause.** Opening a state lifts its changelog's retention, all adapters share a principal, and Kafka's ACLs cannot allow one setting alone.
+**Cause.** All adapters share one principal. The adapter shares its process and key with the application, which can send the same bytes.
 
-**Fix.** `SettingsHook` has the controller refuse every change of an adapter's but making retention unlimited.
+## What is fixed
 
-**Not taken.** Moving that change to an admin's command. It would stop every program that opens a new changelog as the manual says.
+- **Settings.** Services have `DESCRIBE_CONFIGS` in place of `ALTER_CONFIGS`, and an operator runs `pmesh kafka create --changelog`. A hook that let only unlimited retention through came first, but could not tell a changelog from any other topic.
+- **Topics that the policy closes.** Each record is read under its topic's source too, so a service that may not have that source may have no record of it. `pmesh kafka acls` lists such a topic's readers, and the brokers deny the fetches of all other certificates.
 
-Still open: an adapter may lift the retention of a topic that is no changelog, since the policy does not say which are. Brokers of your own have no hook. And the adapter
-shares its process and key with the application, so brokers cannot tell it from code that poses as it.
+| Option for the denial | Why not, or why |
+| --- | --- |
+| A principal for each service, with Kafka's own ACLs | Topics times services for every topic, and Kafka has no prefixes of principals, which the policy's names need. |
+| Deny only the services that the policy bars | A certificate of a service that was removed, or never named, would read on. |
+| List the readers of every topic | Each new service would wait for an operator, even where no broker can protect anything. |
+| **List the readers of each topic from which some service is barred** | A commit is still allowed, since it gives no record and its group may have other topics. |
 
-**Cost.** One more edit of Kafka's classes.
+**Cost.** A barred consumer no longer skips and audits such a topic record by record. It gets one audit record for each version of the policy, and its offsets wait. After a loosening or for a new reader, it waits until the ACLs follow.
+A fetch costs one more look-up for each topic, and none if no topic is closed. Brokers of your own ignore these ACLs.
 
-**Test.** `AccessTest.anAdapterCannotChangeATopicsSettingsAndAnOperatorCan`, whose first case was the expected failure. Kafka's older `AlterConfigs` request is refused too, with no test.
-`OpenBugsTest.anAdapterMayKeepAnyTopicFromExpiring` and `aClientThatPosesAsTheAdapterReadsWhatItsServiceMayNot` are expected to fail.
+## What no broker can know
 
-## Given up
+- **Who calls.** Code that poses as the adapter sends the same bytes with the same key.
+- **Whether a write's label is true.** Every service may write public data to every topic, so no write can be denied by its service, and a record that holds a faith under a public label looks like any other.
+- **Which records of a mixed topic a service may have, from ACLs.** The policy lets `ads` have the public ones.
 
-- **Posing as the adapter.** All that the adapter knows and sends is in the application's process, so the application can send the same bytes. No check by a broker can tell them apart. Only an enforcer in another process could.
-- **Unlimited retention, on the brokers that `pmesh` starts.** Only code that poses as the adapter can ask for it on a topic that it does not open as a state. That code may also read the topic and write its records again before they expire,
-  so refusing would keep nothing from it. Nor can a broker tell the request from that of a first `state` on a new changelog: principal and bytes are the same.
-  That takes a list of changelogs in the policy, without which each program that follows the manual would stop.
+A broker could know the last by being an enforcer. That was weighed and not built. It would hold a lease and every member's choices, so the brokers would stop with the roots and join each fence.
+It would unpack, filter and pack each batch for each reader, where it now sends the stored bytes. And a released adapter would take the gaps for compaction, and commit past records that a late broker had wrongly withheld.
+Give a sensitive topic a source, or keep a service's key from its program with a sidecar in a pod.
+
+**Tests.** `ClosedTopicsTest`, `TruthfulBrokerTest.aTopicThatTheBrokersKeepFromItsServiceIsEmptyAndComesOnceItIsOpened` and `AccessTest.anAdapterCannotChangeATopicsSettingsAndAnOperatorCan`. Kafka's `OpenBugsTest` shows the mixed topic, and is expected to fail.

@@ -22,6 +22,15 @@ With a sixteenth of each call learnt, and not an eighth, a method that went from
 **On real processes.** `pmesh bench workloads/overload.json --rate 300`, old and new at once, on six cores each of a busy machine. Of 17,943 requests in the surge, 2,857 and 9,543 completed before,
 and 5,932 and 14,501 now, none late. At `--rate 1000`, where the quiet phases were overloaded too, it was 2,837 before and 3,011 now in the surge, but 7,845 and 7,099 after it.
 
-**Left.** At 95% of its deadline a method completes under a fifth of the capacity in a surge, and can still be limited 15 s after it.
+**Left.** At 95% of its deadline a method completes 15% of the capacity in a surge, and is limited for up to 3 s after it. Free places fill at once, so its calls arrive in bunches, and it has no time for the queue that a bunch makes.
 
-**Tests.** `OverloadTest.aMethodThatIsAlwaysSlowIsRefusedOnlyInAnOverload` and `aMethodThatTurnsSlowForGoodIsNotRefused`.
+Spacing the admissions was tried, at a multiple of the rate that the places allow, with a burst. None helped much without harming quicker methods, so none was kept. Means of ten seeds, with the worst in brackets:
+
+| A call needs, ms | 600 | 850 | 900 | 950 |
+| --- | --- | --- | --- | --- |
+| No spacing | 87% (64) | 77% (76) | 50% (48) | 15% (14) |
+| 1.25 times the rate, bursts of 32 | 44% (43) | 25% (22) | 24% (21) | 51% (25) |
+| Twice, 32 | 87% (64) | 74% (27) | 58% (56) | 31% (15) |
+| Three times, 32 | 87% (64) | 77% (76) | 51% (51) | 26% (25) |
+
+**Tests.** `OverloadTest.aMethodThatIsAlwaysSlowIsRefusedOnlyInAnOverload` and `aMethodThatTurnsSlowForGoodIsNotRefused`. `soIsOneThatNeedsNearlyAllOfItsDeadline` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Not taken.** Letting either peer confirm, which the test of the open bug had asked for. It is unsound: one life is confirmed by the first peer and serves, the disk goes back, and the second peer, who never met that life, confirms again.
 
-**Left.** Brokers have no such primary, so one whose heir fails while it is stopped still waits for the third. That is K43.
+**Left.** Brokers have no such primary, so one whose heir fails while it is stopped still waits for the third. That is [K43](K43.md).
 
 **Cost.** A stop waits up to 2 s more if the primary is silent.
 

@@ -26,7 +26,7 @@ Where it says nothing, the adapter waits in the shapes that usually mean work, a
 | Hand the input over again after a while | The next call leaves the same item. |
 | Store the held input in a topic, and commit | Nothing says when it may leave that topic, so every start handles all of them again. |
 | Go on past a held input without limit | The service then looks well, and its next rebalance handles days of input again. |
-| Commit past held inputs, and list them in the offset's metadata for the next owner | It would free a registry or a window, whose few inputs can come again at each start. But the list has 4 KB and a cache's has no bound, members of earlier releases would drop it, and keyed state cannot count an input twice. It was not built. |
+| Commit past held inputs, and list them in the offset's metadata for the next owner | It would free a registry or a window, whose few inputs can come again at each start. But the list has 4 KB and a cache's has no bound, members of earlier releases would drop it, and keyed state cannot count an input twice. It was not built, and [can answer wrongly](queue-as-list-stops-commits.md). |
 | Wait in every row | Each handler that caches or counts would stop. |
 
 So the three cannot have one rule. It would have to commit a registry's input (queue-as-list-stops-commits) and a pool's (this bug), and keep an outbox's (kafka-work-unseen), and the table's first row has one history for both kinds.

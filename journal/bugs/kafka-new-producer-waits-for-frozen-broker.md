@@ -8,8 +8,9 @@
 
 **Wrong guess.** That `SilentBootstrap` leaves the silent connection open when metadata comes from another address, and should close it then. It is not called at all during this wait.
 
-**Open.** No fix was tried. The network client is not safe for threads, so `leftBy` cannot close the connection itself. A fix must be in place before the sender starts, or sit inside the network client, as its selector does.
+**Fix.** The network client is not safe for threads, so `leftBy` cannot close the connection itself. It wraps that client's metadata updater, which each poll calls on the sender's thread, and so tries the other addresses from inside the wait.
+That is undone at the first poll through the usual wrapper, so later sends pay nothing. A first send can still wait the second after which the others are tried.
 
 **Not explained.** In the repeat, the very first producer took 31 s, and a sender was seen in the pause between retries of a request. That may be another cause, such as a broker that has no block of producer ids yet and asks the frozen node for one.
 
-**Test.** `SilentBootstrapTest.soDoesOneThatAlreadyWaitsForItsId` is expected to fail. It wraps the producer only once its sender waits, so it fails every time. Beside it, a producer that needs no id tries every address.
+**Tests.** `SilentBootstrapTest.soDoesOneThatAlreadyWaitsForItsId`, which was expected to fail, and `oneThatAlreadyWaitsForItsIdSendsThroughTheBrokerThatAnswers`.

@@ -6,9 +6,16 @@
 
 **Cause.** [The run's label](sidecar-restart-forgets-label.md) is at the roots, and a missing entry looks like a new program.
 
-**Open.** To give each program with no entry all that its service may hold would, after one restore, do so to every program that ever starts. Only the program's age tells them apart, and a pod's sidecar cannot see that. A sidecar that is running writes its entry again within 30 s.
-
-**Test.** `LastingLabelsTest.rootsThatAreRestoredBetweenTwoSidecarsForgetTheRun`, which is expected to fail.
-
 **Fix, for a restore.** A resume notes all that each stateless service admits. A sidecar that finds its program already running adds that to the run's label, until the service is `emptied`.
-That is what a restore does to every other peer. `LastingLabelsTest.aProgramKeepsItsLabelThroughARestoreBetweenTwoSidecars` was expected to fail before.
+That is what a restore does to every other peer.
+
+**Fix, for later programs.** Those that fall off a list share one entry with the join of their labels, and each keeps four bytes of its id. A new program is so told from an old one with no clock.
+
+| Also considered | Why not |
+| --- | --- |
+| Give each program with no entry the shared one | After 16,000 programs, every new one would start with all that its service has had. |
+| Go by the program's age | A pod's sidecar cannot see it, and clocks step. |
+
+**Cost.** A list grows to 19 KB at most. After about a million programs of one service the lists are full, and each new program then starts with the shared label until the service is `emptied`.
+
+**Tests.** `LastingLabelsTest.aProgramKeepsItsLabelThroughARestoreBetweenTwoSidecars` and `PastTest`.

@@ -6,9 +6,9 @@
 
 **Cause.** Labels made a full batch too large, so the sidecar split it. Brokers remember five batches, and those had become ten.
 
-**Fix.** The brokers take 2 MB, and the sidecar sends a batch whole, packed if need be. It splits only one that a topic has turned down as too large, and into at most five pieces.
+**Fix.** The brokers take 2 MB, and the sidecar sends a batch whole, packed if need be.
 Another tester had one batch of 170,000 tiny records stored twice, when its sidecar died after the sixth piece.
 
-**Cost.** On a topic with a lower `max.message.bytes`, or brokers of an earlier release, a full batch goes twice and its retry has the old fault.
+**Cost.** On a topic with a lower `max.message.bytes`, or brokers of an earlier release, a full batch [goes twice](split-batch-stored-twice.md).
 
 **Test.** `TruthfulBrokerTest.fullBatchesThatAreSentAgainAreKnownAsRepeats`.
