@@ -1,8 +1,8 @@
 package dev.pmesh.grpc;
 
-import dev.pmesh.expected.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -119,7 +119,9 @@ class OverloadTest {
     offer(0.5, 5);
     assertThat(offer(0.5, 10).refused).containsOnly(0);
     int completed = surge.completed[0] + surge.completed[1];
-    ExpectedFailure.of("admission-refuses-slow-calls", () -> assertThat(completed).isGreaterThan(20 * CAPACITY / 2));
+    ExpectedFailure.of(
+        "admission-refuses-slow-calls",
+        () -> assertThat(completed).isGreaterThan(20 * CAPACITY / 2));
   }
 
   @ParameterizedTest

@@ -337,6 +337,7 @@ class BareItemsTest extends TasksScenario {
               }
             });
     assertThat(kinds).hasSize(1);
-    ExpectedFailure.of("queue-as-list-stops-commits", () -> assertThat(call.isConfirmed()).isTrue());
+    ExpectedFailure.of(
+        "queue-as-list-stops-commits", () -> assertThat(call.isConfirmed()).isTrue());
   }
 }

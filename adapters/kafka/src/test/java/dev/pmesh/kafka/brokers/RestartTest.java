@@ -3,12 +3,20 @@ package dev.pmesh.kafka.brokers;
 import static dev.pmesh.kafka.admin.Calls.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.pmesh.kafka.admin.Brokers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigResource;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 /** Brokers are started again, one at a time or by mistake. */
@@ -39,6 +47,7 @@ class RestartTest extends RecoveryScenario {
   void writesGoOnWhileOneNodeAtATimeIsStoppedKilledOrWiped() throws Exception {
     write("rolling");
     assertSilentLinksAreGivenUp();
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(this::probesAnIdleLinkWithinSeconds);
     for (int round = 0; round < 3; round++) {
       int node = quorum().leaderId();
       if (round == 0) {
@@ -67,5 +76,28 @@ class RestartTest extends RecoveryScenario {
         assertThat(Integer.parseInt(config.get(wait).value())).isLessThanOrEqualTo(5000);
       }
     }
+  }
+
+  /** By the kernel's table, in which timer 2 is the next probe, in hundredths of a second. */
+  private boolean probesAnIdleLinkWithinSeconds() throws IOException {
+    Path process = Path.of("/proc", Long.toString(kafka.broker(0).handle().pid()));
+    Set<String> own = new HashSet<>();
+    try (var open = Files.newDirectoryStream(process.resolve("fd"))) {
+      for (Path file : open) {
+        try {
+          own.add(Files.readSymbolicLink(file).toString());
+        } catch (NoSuchFileException closedMeanwhile) {
+          continue;
+        }
+      }
+    }
+    List<String> sockets = new ArrayList<>();
+    for (Path table : List.of(process.resolve("net/tcp"), process.resolve("net/tcp6"))) {
+      sockets.addAll(Files.exists(table) ? Files.readAllLines(table) : List.of());
+    }
+    return sockets.stream()
+        .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+        .filter(fields -> own.contains("socket:[" + fields.get(9) + "]"))
+        .anyMatch(fields -> fields.get(5).matches("02:000000.."));
   }
 }

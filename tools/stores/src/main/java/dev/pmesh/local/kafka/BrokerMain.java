@@ -91,6 +91,7 @@ public final class BrokerMain {
     GroupCommit commit = GroupCommit.start(logs);
     RetentionClock retention = RetentionClock.start(logs, Time.SYSTEM);
     MarkerHook.install();
+    DeadLinks.install();
     Withdrawal.install();
     OwnSession.install();
     UnlistedLeader.install();
