@@ -8,12 +8,16 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Lost;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,5 +199,35 @@ class UnsendableOutputTest extends TasksScenario {
       assertThat(seen).singleElement().asString().contains("RecordTooLarge");
       assertThat(lost).isNull();
     }
+  }
+
+  /** Both records are in one batch, and so share one exception. */
+  @ParameterizedTest
+  @CsvSource({"get, true", "join, true", "one twice, false", "neither, false"})
+  void aHandlerMayTakeAFailureFromTheFutureThatItsCallbackCompletes(String way, boolean done) {
+    var producer =
+        closing(
+            kafka("worker")
+                .producer(SharedBroker.WRITE, SharedBroker.WRITE, Map.of("linger.ms", 60_000)));
+    Attempt call;
+    try (Scope scope = zone("worker")) {
+      call = callIn(scope);
+      var sent = List.of(new CompletableFuture<Void>(), new CompletableFuture<Void>());
+      for (CompletableFuture<Void> one : sent) {
+        producer.send(
+            new ProducerRecord<>(out, 0, "key", "value"),
+            (stored, failure) -> one.completeExceptionally(new KafkaException(failure)));
+      }
+      producer.close(Duration.ZERO);
+      List<ThrowingCallable> takes =
+          switch (way) {
+            case "get" -> List.of(sent.get(0)::get, sent.get(1)::get);
+            case "join" -> List.of(sent.get(0)::join, sent.get(1)::join);
+            case "one twice" -> List.of(sent.get(0)::get, sent.get(0)::join);
+            default -> List.of();
+          };
+      takes.forEach(take -> assertThat(catchThrowable(take)).isNotNull());
+    }
+    assertThat(catchThrowable(call::confirm) == null).isEqualTo(done);
   }
 }

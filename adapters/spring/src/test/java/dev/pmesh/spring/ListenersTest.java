@@ -19,11 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -209,6 +212,23 @@ class ListenersTest {
     }
   }
 
+  /** Only the broker finds its first record too large. */
+  @EnableAutoConfiguration
+  static class FallsBack {
+    final List<String> handled = new CopyOnWriteArrayList<>();
+    @Autowired KafkaTemplate<Object, Object> template;
+
+    @KafkaListener(topics = "t-orders", groupId = "falls-back")
+    void order(String order) throws InterruptedException {
+      handled.add(order);
+      try {
+        template.send("t-small", order.repeat(order.equals("large") ? 1000 : 1)).get();
+      } catch (ExecutionException | KafkaException tooLarge) {
+        template.send("t-small", "left out").join();
+      }
+    }
+  }
+
   @BeforeAll
   static void start(@TempDir Path dir) {
     broker = LocalKafka.start(dir, 1, mesh::credentials);
@@ -371,6 +391,39 @@ class ListenersTest {
               .start(record -> copies.add(record.value()))) {
         await().atMost(PATIENCE).until(() -> copies.contains("7"));
       }
+    }
+  }
+
+  @Test
+  void aListenerThatTakesATemplatesFailureGoesOn() {
+    try (Brokers admin =
+        Brokers.connect(mesh.credentials(Role.OPERATOR, "test"), broker.bootstrap())) {
+      var small =
+          new NewTopic("t-small", 1, (short) 1).configs(Map.of("max.message.bytes", "1000"));
+      admin.createTopics(List.of(small, new NewTopic("t-orders", 1, (short) 1)));
+    }
+    send("t-orders", "ann", "large");
+    send("t-orders", "ann", "last");
+    try (var shop =
+            run(
+                FallsBack.class,
+                "spring.kafka.producer.properties.linger.ms=200",
+                "spring.kafka.producer.compression-type=none");
+        Brokers admin =
+            Brokers.connect(mesh.credentials(Role.OPERATOR, "test"), broker.bootstrap())) {
+      var partition = new TopicPartition("t-orders", 0);
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  Calls.await(
+                          admin
+                              .admin()
+                              .listConsumerGroupOffsets("falls-back")
+                              .partitionsToOffsetAndMetadata())
+                      .get(partition),
+              committed -> committed != null && committed.offset() == 2);
+      assertThat(shop.getBean(FallsBack.class).handled).startsWith("large").endsWith("last");
     }
   }
 

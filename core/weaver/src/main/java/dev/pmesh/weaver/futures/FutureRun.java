@@ -4,7 +4,6 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.weaver.authors.Callers;
 import java.lang.StackWalker.StackFrame;
-import java.util.concurrent.ExecutionException;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ public final class FutureRun {
   }
 
   /** A library that takes a failure may only be moving it to another future. */
-  static void failureTaken(ExecutionException failure) {
+  static void failureTaken(Throwable failure) {
     if (Custody.owner() instanceof Errand.Sender sender
         && Callers.walk(frames -> frames.dropWhile(FutureRun::onlyGets).findFirst())
             .filter(Callers::isOfTheApplicationItself)
@@ -42,7 +41,8 @@ public final class FutureRun {
   }
 
   private static boolean onlyGets(StackFrame frame) {
-    return Callers.isGoBetween(frame) && frame.getMethodName().startsWith("get");
+    String method = frame.getMethodName();
+    return Callers.isGoBetween(frame) && (method.startsWith("get") || method.equals("join"));
   }
 
   static final class Run {

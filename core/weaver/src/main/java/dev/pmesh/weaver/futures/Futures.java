@@ -25,6 +25,7 @@ import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -305,8 +306,8 @@ public final class Futures implements Weaving {
       if (!mayBePending || future.isDone()) {
         Mark.takeResult(future, value);
       }
-      if (thrown instanceof ExecutionException failure) {
-        FutureRun.failureTaken(failure);
+      if (thrown instanceof ExecutionException || thrown instanceof CompletionException) {
+        FutureRun.failureTaken(thrown);
       }
       Call.ended(thrown);
     }

@@ -94,6 +94,7 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
   private boolean doneOnReturn;
   private Floors floors = Floors.NONE;
   private @Nullable Takings takings;
+  private @Nullable Relayed relayed;
   private volatile @Nullable Runnable divider;
 
   /** Set once this call has received another's item. That one then waits for this one's tasks. */
@@ -153,8 +154,17 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
         || FutureRun.current() != null;
   }
 
+  /** A task's exception reaches nobody, so a failure that it takes still fails its call. */
+  public synchronized void told(Send send, Throwable failure) {
+    if (!mayBeInTask()) {
+      send.dealtWith();
+    } else if (Lost.isUnsendable(failure)) {
+      toldUnsendable(send);
+    }
+  }
+
   /** A future has told this thread that Kafka can never take its record. */
-  public synchronized void toldUnsendable(Send send) {
+  private void toldUnsendable(Send send) {
     Object task = errands.current();
     FutureRun run = FutureRun.current();
     if (task.equals(caller) && run == null) {
@@ -166,8 +176,18 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
 
   /** Code that takes such a failure from a future that it ran itself has been told as well. */
   @Override
-  public synchronized void took(ExecutionException failure) {
-    sends.takeTold(errands.current(), failure).forEach(this::toldUnsendable);
+  public synchronized void took(Throwable failure) {
+    List<Send> told = sends.takeTold(errands.current(), failure);
+    told.forEach(this::toldUnsendable);
+    if (told.isEmpty() && relayed != null) {
+      relayed.take(failure).ifPresent(send -> told(send, failure));
+    }
+  }
+
+  /** Call before a failed send's callback runs. */
+  public synchronized void relays(Send send, Exception failure) {
+    relayed = relayed == null ? new Relayed() : relayed;
+    relayed.add(send, failure);
   }
 
   public synchronized void sendsAgain() {

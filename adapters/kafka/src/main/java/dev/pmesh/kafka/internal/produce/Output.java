@@ -5,7 +5,6 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Job;
-import dev.pmesh.kafka.internal.call.Lost;
 import dev.pmesh.kafka.internal.call.Send;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -84,6 +83,10 @@ public final class Output extends ForwardingFuture<RecordMetadata> implements Ca
   public void onCompletion(RecordMetadata metadata, @Nullable Exception failure) {
     if (failure != null && !inTransaction) {
       unheard = failure;
+      Attempt call = Attempt.of(zone);
+      if (call != null && callback != null) {
+        call.relays(this, failure);
+      }
     }
     try {
       if (callback != null) {
@@ -129,13 +132,12 @@ public final class Output extends ForwardingFuture<RecordMetadata> implements Ca
     return callback != null;
   }
 
-  /** A task's exception reaches nobody, so a failure that it takes still fails its call. */
   private void thrown(ExecutionException failure) {
     Attempt call = Attempt.of(zone);
-    if (call == null || !call.mayBeInTask()) {
+    if (call == null) {
       dealtWith();
-    } else if (Lost.isUnsendable(failure)) {
-      call.toldUnsendable(this);
+    } else {
+      call.told(this, failure);
     }
   }
 

@@ -4,7 +4,6 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -27,7 +26,7 @@ public final class Errand {
     default void refused(RefusedException refusal) {}
 
     /** The application's code on this thread has taken a failure from a future. */
-    default void took(ExecutionException failure) {}
+    default void took(Throwable failure) {}
 
     /** Its work puts an item in a queue. Gives what to run on the thread that receives that. */
     default Runnable queued(Parcel parcel) {
