@@ -70,6 +70,22 @@ final class Broker implements AutoCloseable {
     return sidecar.environment().get("KAFKA_BOOTSTRAP_SERVERS");
   }
 
+  /** How Java's client reaches the broker with no sidecar, which only an operator can. */
+  Map<String, Object> directly() {
+    return KafkaSettings.client(operator, kafka.bootstrap());
+  }
+
+  /** The same for librdkafka. */
+  Map<String, Object> directlyFromC() {
+    return Map.of(
+        "bootstrap.servers", kafka.bootstrap(),
+        "security.protocol", "SSL",
+        "ssl.endpoint.identification.algorithm", "none",
+        "ssl.ca.location", operator.caFile(),
+        "ssl.certificate.location", operator.certFile(),
+        "ssl.key.location", operator.keyFile());
+  }
+
   /** Sends past every guard, which only an operator can. */
   long sendRaw(ProducerRecord<String, String> record) throws Exception {
     try (var raw =
