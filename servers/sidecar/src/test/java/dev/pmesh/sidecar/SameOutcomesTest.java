@@ -1,10 +1,12 @@
 package dev.pmesh.sidecar;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Ports;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -21,6 +25,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -135,5 +140,18 @@ class SameOutcomesTest extends BrokerScenario {
     assertThat(program.line()).isEqualTo("None");
     assertThat(program.lines()).isEqualTo(EACH_AT_ITS_OFFSET);
     assertThat(broker.brokers.ends(List.of(topic))).containsValue((long) ROUNDS * A_ROUND);
+  }
+
+  /** As Kafka Streams does with what it has read of a repartition topic. */
+  @Test
+  void onlyAnOperatorCanPurgeATopic() throws Exception {
+    var partition = new TopicPartition(topicWith("open", "open"), 0);
+    var first = Map.of(partition, RecordsToDelete.beforeOffset(1));
+    Throwable failure;
+    try (Admin admin = Admin.create(throughANewSidecar())) {
+      failure = catchThrowable(admin.deleteRecords(first).all()::get);
+    }
+    broker.brokers.admin().deleteRecords(first).all().get();
+    ExpectedFailure.of("streams-cannot-purge", () -> assertThat(failure).isNull());
   }
 }

@@ -1,0 +1,11 @@
+# Kafka Streams cannot purge its repartition topics
+
+**Found by** an independent tester (a model).
+
+**How it shows.** At each purge, Streams behind a sidecar logs `TOPIC_AUTHORIZATION_FAILED`. Its results are exact, and the topic shrinks only by its retention.
+
+**Cause.** Services have no `DELETE` on any topic.
+
+**Open.** No fix was tried. That right would let any service delete the topic, or records that another group has yet to read, and the policy does not say which topics are one application's own.
+
+**Test.** `SameOutcomesTest.onlyAnOperatorCanPurgeATopic`, which is expected to fail.
