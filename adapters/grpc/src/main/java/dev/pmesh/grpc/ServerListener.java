@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.tracing.Arrivals;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -209,6 +210,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
       return false;
     }
     Denial denial = caller.receive(zone, name(), sealed);
+    Arrivals.label(denial == null ? zone.label() : null);
     if (denial != null) {
       replies.stop(denial);
     }

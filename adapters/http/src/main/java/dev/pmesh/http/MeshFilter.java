@@ -16,6 +16,7 @@ import dev.pmesh.http.MeshHeaders.Direction;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.weaver.tracing.Arrivals;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.FilterRegistration;
@@ -149,6 +150,7 @@ public final class MeshFilter extends HttpFilter {
     }
     Peer known = caller(request);
     if (known == null || (known.plain() && isFromAnEnforcer(request))) {
+      Arrivals.label(null);
       return null;
     }
     Peer caller = known.sending(name -> Collections.list(request.getHeaders(name)));
@@ -168,6 +170,7 @@ public final class MeshFilter extends HttpFilter {
                     Direction.REQUEST,
                     Collections.list(request.getHeaders(MeshHeaders.LABEL)),
                     frames));
+    Arrivals.label(denial == null ? zone.label() : null);
     Admission admission = new Admission(caller, headers, zone, frames != null, denial);
     request.setAttribute(Admission.class.getName(), admission);
     return admission;

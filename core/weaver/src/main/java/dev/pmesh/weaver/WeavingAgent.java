@@ -12,6 +12,7 @@ import dev.pmesh.weaver.files.Mappings;
 import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.heap.HeapBarriers;
 import dev.pmesh.weaver.runtime.Installer;
+import dev.pmesh.weaver.tracing.Arrivals;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class WeavingAgent extends JavaAgent {
   public void entered(Zone zone) {
     HeapBarriers.follow(zone.gate());
     CacheLibrary.entered(zone);
+    Arrivals.label(zone.label());
   }
 
   @Override

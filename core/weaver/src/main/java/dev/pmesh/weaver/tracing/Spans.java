@@ -57,6 +57,8 @@ public final class Spans implements Weaving {
     weaver.adviseIfPresent(
         SDK + "logs.ExtendedSdkReadWriteLogRecord", named("toLogRecordData"), Export.class);
     weaver.advise(SDK + "trace.SdkSpan", named("end"), End.class);
+    weaver.advise(SDK + "trace.SdkSpan", isConstructor(), Start.class);
+    weaver.advise(SDK + "trace.SdkSpan", named("endInternal"), Withhold.class);
     Map.of(
             "trace.export.%sSpanProcessor",
             "spanExporter", "logs.export.%sLogRecordProcessor", "logRecordExporter")
@@ -121,6 +123,20 @@ public final class Spans implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object span) {
       Mark.give(span);
+    }
+  }
+
+  static final class Start {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object span, @Advice.FieldValue("kind") Object kind) {
+      Arrivals.started(span, kind.toString());
+    }
+  }
+
+  static final class Withhold {
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(@Advice.This Object span) {
+      return Arrivals.isWithheld(span);
     }
   }
 

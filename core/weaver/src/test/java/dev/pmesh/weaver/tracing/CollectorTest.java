@@ -9,7 +9,10 @@ import com.sun.net.httpserver.HttpServer;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.exporter.otlp.http.metrics.OtlpHttpMetricExporter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
@@ -23,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -78,6 +82,45 @@ class CollectorTest {
               .replace("allow: [matchmaking, ads]", "allow: [matchmaking]"));
       assertThat(exported(tracing)).containsExactly("home");
     }
+  }
+
+  @Test
+  void aSpanThatStartsBeforeItsRequestsLabelIsRead() {
+    Map<String, Runnable> arrivals =
+        Map.of(
+            "unread", () -> {},
+            "secret", () -> Arrivals.label(app.mesh.label("religion")),
+            "open", () -> Arrivals.label(Label.PUBLIC),
+            "faith", () -> app.enforcer.enter("faith").close(),
+            "nearby", () -> app.enforcer.enter("nearby").close(),
+            "denied",
+                () -> {
+                  app.enforcer.enter("home").close();
+                  Arrivals.label(null);
+                  app.enforcer.enter("home").close();
+                });
+    var batches =
+        BatchSpanProcessor.builder(exporter())
+            .setScheduleDelay(Duration.ofDays(1))
+            .setExporterTimeout(Duration.ofMinutes(1));
+    try (var tracing = SdkTracerProvider.builder().addSpanProcessor(batches.build()).build()) {
+      for (SpanKind kind : List.of(SpanKind.SERVER, SpanKind.CONSUMER)) {
+        arrivals.forEach(
+            (name, admit) -> {
+              try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+                var builder = tracing.get("server").spanBuilder("<<" + name + ">>");
+                Span span = builder.setSpanKind(kind).startSpan();
+                try (var current = span.makeCurrent()) {
+                  admit.run();
+                }
+                span.end();
+              }
+            });
+      }
+      tracing.shutdown().join(1, TimeUnit.MINUTES);
+    }
+    collector.toHandle().destroy();
+    assertThat(arrived.lines()).containsExactlyInAnyOrder("open", "nearby", "open", "nearby");
   }
 
   @Test

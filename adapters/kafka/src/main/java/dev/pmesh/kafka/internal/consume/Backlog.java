@@ -13,6 +13,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import dev.pmesh.weaver.tracing.Arrivals;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -65,6 +66,25 @@ final class Backlog {
 
   void add(Fetched record) {
     fresh.add(record);
+    if (Arrivals.areTraced()) {
+      labelItsSpan(record);
+    }
+  }
+
+  /** A tracer has a span for each record while the poll's result is walked, long before a check. */
+  private void labelItsSpan(Fetched record) {
+    Topic topic = record.lane.topic;
+    try {
+      Policy held = gate.policy();
+      Label own = LabelHeader.take(record.raw, topic, gate, held);
+      record.label = own;
+      Arrivals.label(
+          own == null
+              ? null
+              : topic.under(held).onRead(own, record.raw.key(), record.raw.headers()));
+    } catch (RefusedException screenedLater) {
+      Arrivals.label(null);
+    }
   }
 
   /** The screened records, permitted or not, oldest first. */
