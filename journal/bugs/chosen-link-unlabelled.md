@@ -1,9 +1,14 @@
 # chosen-link-unlabelled
 
-**Found by** a model that mended [chosen-copy-unlabelled](chosen-copy-unlabelled.md). Labelled code links a name to the public file for a member's faith, in a `stateless` place. Code that reads through the link gains no label.
+**Found by** a model that mended [chosen-copy-unlabelled](chosen-copy-unlabelled.md). Labelled code links a name to the public file for a member's faith, in a `stateless` place. Code that read through the link gained no label.
 
-**Cause.** Only reading or resolving the link itself gains its label. To open a file does neither.
+**Cause.** Only reading or resolving the link itself gained its label. To open a file did neither.
 
-**It is open, and no fix was tried.** Each file that is opened in a listed place would have to show the links on its path, as `toRealPath` does.
+**Fix.** To open or list a path gains the labels of the links on it, looked for before and after the call. A copy, move or hard link through one stamps them on the file.
+To look at the first read would have been cheaper, but the link may be gone by then.
 
-**Test.** `StampsTest`, as an expected failure.
+**Cost.** Two `lstat` calls for each part of each path that is opened, but for a class loader's files. A folder has one label for all its links.
+
+**Left.** A file's size and times have no label, through a link or not.
+
+**Test.** `StampsTest.soHasOneThatIsReadThroughALinkThatDataChose`.

@@ -12,4 +12,4 @@ For any other failure, the label of each copy or move is kept apart while it is 
 **Open.** A source whose label is only in memory still leaves it on the target. Its note is shared with its open streams, so it has to be under the new name before the move.
 
 **Test.** `ReadBackTest.aFileThatIsInTheWayGainsNothing`. It failed without the fix. The finder's script passed after the first part.
-`aFileThatWasNotReplacedAfterAllGainsNothing` failed without the second. `OpenBugsTest.aFailedMoveOfAFileThatTakesNoAttributes` is expected to fail.
+`aFileThatWasNotReplacedAfterAllGainsNothing` failed without the second. `OpenBugsTest.aFailedMove` is expected to fail for a log, which is all that such a file now takes. For a while it failed only because of its place's label.

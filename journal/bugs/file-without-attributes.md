@@ -8,6 +8,10 @@
 
 **Cost.** One system call for each read of a jar. Uploads cannot be spooled to NFS 3 or an old tmpfs.
 
-**Still open.** Another program's file with such an ending does not get its place's label: under `file:/*` that would label every request that loads a plugin's class. A log is written even if its file takes no attributes, as when root owns the service's standard output.
+**Another program's file** with such an ending stayed public at first, as its place's label would have raised every request that loads a plugin's class.
+Now it is public only once a class loader has read it, which one look at the stack tells for each open file. Code that scans a plugin's `.class` files in a listed place gains that place's label.
 
-**Test.** `StampsTest`. `files.OpenBugsTest` has the program's file as an expected failure.
+**Still open.** A log is written even if its file takes no attributes, as when root owns the service's standard output. Another process reads it as public, unless its place is listed. To refuse it would silence each such service's labelled lines,
+and a file that takes no attributes has nowhere else to keep a label that follows its renames.
+
+**Test.** `StampsTest`. `files.OpenBugsTest` has the log as an expected failure.

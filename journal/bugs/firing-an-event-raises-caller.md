@@ -12,3 +12,5 @@ another property, took a constant from that pool, and could send nothing to ads.
 ## Fixed
 
 A method named `fire...` is no write. The test is `SharedPlacesTest.frameworksObjects`. Another void method of a framework still counts as one.
+
+`OpenBugsTest.aFrameworksVoidMethodThatKeepsNothing` shows that with Spring's multicaster, and is expected to fail.

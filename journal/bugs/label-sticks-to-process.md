@@ -17,3 +17,5 @@ Two rollbacks whose late label was c39 left no tombstone, and their keys read as
 **Rejected.** To give a label that is read in no zone to the reading statement alone, as a variable's is, would stop the sticking. It drops the label in `if (shared.isQuaker()) { log(); enter(); send(); }`.
 
 **Tests.** `NeedlessLabelsTest.soDoesABlockOfALabelThatItsThreadGainedInNoZone`, and JDBC's `DecisionTest.rollbackLeavesATombstoneExactlyIfTheLabelRoseAfterTheWrite`.
+
+`OpenBugsTest.aThreadThatOnceReadInNoZone` is expected to fail.

@@ -9,6 +9,9 @@ To check at the library's loading, against all that the process will hold, would
 
 **Cost.** A library with native code needs an entry before labelled requests can use it, and each such call is a check.
 
-**Still open.** Listed frameworks' native code is trusted as their Java is. A native method that is called by a method handle, and a foreign handle made before the agent starts, are not checked.
+**Handles.** `Lookup` now puts the check before each handle to a woven class's native method. That and the check of foreign handles are woven with the heap's barriers, so under `-javaagent` they cover handles that are older than the enforcer.
+Such a handle is no longer direct, so `LambdaMetafactory` and `revealDirect` turn it down.
+
+**Still open.** Listed frameworks' native code is trusted as their Java is. A late attach cannot reach a handle that exists already, or add the wrapper for a native method that overrides another. Both belong to [unseen-places](unseen-places.md).
 
 **Test.** `NativeCodeTest`.

@@ -10,7 +10,7 @@ That alone would have made two new bugs. One object that waits for two requests 
 run is still wrapped. And a monitor could have read a waiting job's fields with no label, so application code that takes or walks over
 a waiting task now gains that task's label.
 
-**Left.** A lambda is still wrapped, so `contains(lambda)` is false. `ThreadPoolExecutor.remove` finds it.
+**Left.** That second run shows as a wrapper in the queue. `oneTaskThatWaitsTwiceIsInTheQueueTwice` is expected to fail.
 
 **Cost.** A weak entry for each such task, and a look at the stack when a labelled one is taken.
 

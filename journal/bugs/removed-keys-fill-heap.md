@@ -6,10 +6,23 @@
 
 **Cause.** A removed key keeps its stamp, up to 100,000 for each map.
 
-**It is open. The first fix was undone.** It gave a map one label for all keys once it had stamped 512, and 32 more for each entry that it ever held at once. That [blocked public requests](in-flight-map-blocks-public.md) within seconds of load, which is worse.
-To drop the stamps of absent keys was rejected: a stamp is set before its entry is there, and an absence can tell something too. 
+**The first fix was undone.** It gave a map one label for all keys once it had stamped 512, and 32 more for each entry that it ever held at once. That [blocked public requests](in-flight-map-blocks-public.md) within seconds of load, which is worse.
 
-To fold only those into one stamp fails too. If a look-up reads that stamp, public requests are blocked as before. If it does not, a reader that got its value just before the removal finds no stamp, since it looks afterwards.
-A sound way needs a reader that looks again, and a record of which writers are still running. It has not been built.
+**Fix.** A key's stamp is dropped if the key was absent before its first write and is absent again, and all who added it had all the labels of its writers. Without them the map would answer the same. To drop the stamp of every absent key has three holes:
 
-**Test.** `SameResultsTest`, as an expected failure.
+| Hole | What closes it |
+| --- | --- |
+| An absence tells something, if a labelled request removed what a lower one had added | The rule above. The JDK's maps report each add, also a framework's |
+| A stamp is set before its entry is there | A write by key is registered while it runs, and a sweep passes over its key |
+| A reader has its value, and the key and stamp go before it looks | `ConcurrentHashMap.get` holds on to the round in which it began, and each round leads to the stamps of all later ones. The collector frees rounds that no reader holds |
+
+Whether a key is absent is read from the map's bins by hash code, so no code of a key runs and two keys with one hash code keep their stamp.
+
+**Not taken.** To drop a key that one request added and then removed under a higher label: `add(ad)` for all, and `remove(ad)` by faith, would leak. To have a reader look twice: it blocks needlessly when a public key changes in between.
+
+**Cost.** Only a map that has lost over half of its stamped keys is tracked. Its writes by key take a lock twice more. Each `ConcurrentHashMap.get`, and each add to a hash map, has one more test of the object's header.
+
+**Left.** A key that is removed under a higher label than it was added with keeps its stamp, up to 100,000, as that absence is data. So do the keys of a `Hashtable` or `WeakHashMap`.
+A public and a labelled add of one key that race within the same call count as the labelled one alone.
+
+**Test.** `ChurnTest`, and `SameResultsTest`. Their first form was vacuous: the test's own thread had gained the map's label by passing it to a method in no zone.

@@ -21,6 +21,7 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | A scope that a constructor opens | Constructors have their variables tracked, with one handler on each side of `super()`. Such a class's final fields get barriers |
 | Any serialisable method reference | It is made twice. One has a bridge and runs, and the other is serialised. The earlier guess, that it can have no bridge, took the two for one object |
 | A method that is too large | Each run raises the process's floor to all that it has held (`OversizedTest`). That blocks a mixed service's public work, until the method is split or exempt |
+| A class that cannot be woven, or is only named as a framework's | See [unwoven-class-fails-open](unwoven-class-fails-open.md) and [listed-package-has-no-barriers](listed-package-has-no-barriers.md) |
 | Kafka's caches, Netty's maps, and Vert.x's JSON and shared data | They are listed as a framework's objects (`HoldersTest`) |
 | Netty's buffers, settings, semaphores, and the names of threads and loggers | See [plumbing-holds-data](plumbing-holds-data.md) |
 | A DOM's nodes | Each leads to its document, as a view does |

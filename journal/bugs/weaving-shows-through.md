@@ -17,3 +17,5 @@
 ## Fixed
 
 A container's size is read from its field, references to reflection get no bridge, and borrowed variables are cleared. Only the second has a test: `WovenClassesTest.aReferenceToReflectionKeepsItsCallersRights`.
+
+`OpenBugsTest.aLambdaThatCapturesInALabelledZone` is expected to fail.

@@ -213,7 +213,7 @@ class StampsTest {
   }
 
   /** Runs a step as if no file took attributes. */
-  private static void withoutAttributes(GuardedProcess.Step step) throws Exception {
+  static void withoutAttributes(GuardedProcess.Step step) throws Exception {
     Field available = StoredLabel.class.getDeclaredField("available");
     available.setAccessible(true);
     available.set(null, false);

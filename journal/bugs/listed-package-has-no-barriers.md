@@ -1,0 +1,15 @@
+# listed-package-has-no-barriers
+
+**Found by** a model that read the list of frameworks.
+
+**How it showed.** A service's class in a package such as `kafka.consumers` or `oracle.tidewell` stored a faith in a field, and another request read it as public. Only the class that starts the enforcer was checked.
+
+**Cause.** The list goes by names.
+
+**Fix.** At the start, the agent finds the classes with such names in the class path's folders, the main class's jar and a Spring Boot archive's own folder, and weaves them. To ask the loader where each class lies would cost a search of all jars for each class of a framework.
+
+**Cost.** A patched copy of a framework's class in those places has barriers too. So has a framework that is bundled with the main class but without the mesh.
+
+**Left.** In a jar that bundles the mesh, and in a library's jar, nothing tells such a class from the framework's. The frameworks themselves stay without barriers, for the reasons in [unseen-places](unseen-places.md).
+
+**Test.** `HoldersTest.anApplicationsClassInALibrarysPackage`, for a folder. The jars have none.
