@@ -94,9 +94,8 @@ final class Replica {
     if (followed != null && !(node.hasData() && ledger.folder().equals(folder()))) {
       throw new IOException(node.data() + " was taken away or replaced");
     }
-    if (up && server.isPrimary()) {
-      throw new IOException(
-          "the server was promoted by hand, and only keepers may choose a primary");
+    if (up) {
+      server.requireStandby();
     }
     if (followed != null && (reign == null || reign.term() != followed.term())) {
       detach();

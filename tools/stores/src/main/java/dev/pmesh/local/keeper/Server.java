@@ -227,16 +227,8 @@ final class Server {
   void start(Map<String, String> role) throws IOException {
     killOrphans();
     TermFile.voidIfRunAlone(node.data());
+    Leftovers.removeFrom(node.data());
     Files.writeString(node.data().resolve("standby.signal"), "");
-    Path altered = node.data().resolve("postgresql.auto.conf");
-    List<String> lines = Files.readAllLines(altered);
-    List<String> kept =
-        lines.stream()
-            .filter(line -> !line.matches("(primary_conninfo|synchronous_standby_names)\\b.*"))
-            .toList();
-    if (!kept.equals(lines)) {
-      Files.write(altered, kept);
-    }
     writeRole(role);
     Launch launch = node.launch();
     if (mayBeOutgrown) {
@@ -393,14 +385,24 @@ final class Server {
     for (int still = 0; still < 10; ) {
       wait.pause(RETRY_MILLIS);
       Progress now = progress();
+      if (now.paused) {
+        paused = true;
+        throw new SQLTimeoutException("its replay is paused");
+      }
+      if (!now.starved) {
+        requireStandby();
+      }
       still = now.replayed != last.replayed ? 0 : still + (now.starved ? 1 : 0);
       last = now;
     }
     return last;
   }
 
-  boolean isPrimary() throws SQLException {
-    return query("SELECT pg_is_in_recovery()").equals("f");
+  void requireStandby() throws SQLException {
+    if (query("SELECT pg_is_in_recovery()").equals("f")) {
+      throw new SQLException(
+          "the server was promoted by hand, and only keepers may choose a primary");
+    }
   }
 
   boolean isFollowed() throws SQLException {
