@@ -11,6 +11,6 @@
 **Not taken.** Always counting against the old roster. Five roots that were founded, committed on three disks and lost those would pass for whole.
 
 **Second fix.** If both surviving old roots had pledged and neither new one had, the two cases still looked alike. So the new roots now pledge first.
-The first version waited for their `pledged_epoch`, which a report shows only after a restart, and `GrowthTest` hung.
+The first version waited for their `pledged_epoch`, which a report shows only after a restart, and `GrowthTest` hung. The second also waited for empty roots that were no founders, which the simulation showed as roots that never returned.
 
 **Test.** `ColdStartTest.twoLogsOfThreeVouchWhileTheRootsGrowToFive`, which was expected to fail before, and the two tests after it.

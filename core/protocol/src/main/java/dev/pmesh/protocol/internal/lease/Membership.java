@@ -132,19 +132,23 @@ public final class Membership {
     if (leader().isPresent()) {
       return hasMoreThanTheGroup() ? Action.WAIT : Action.JOIN;
     }
-    return founding().isPresent() && !awaitsNewcomers() ? Action.PLEDGE : Action.WAIT;
+    return founding().filter(plan -> !awaitsNewcomers(plan)).isPresent()
+        ? Action.PLEDGE
+        : Action.WAIT;
   }
 
   /**
    * Roots that are being added pledge first. Otherwise two pledged logs beside three empty disks
    * could come of one lost disk, and would look like the loss of three.
    */
-  private boolean awaitsNewcomers() {
+  private boolean awaitsNewcomers(Founding plan) {
     DiskPosition own = self.getDisk();
     return own.getWitness()
         && own.getRoots() > 0
         && own.getRoots() < roots
-        && count(r -> !r.getDisk().getWitness() && !r.hasPledge()) > 0;
+        && others.stream()
+            .filter(root -> plan.getSeatsList().contains(root.getSeat()))
+            .anyMatch(founder -> !founder.getDisk().getWitness() && !founder.hasPledge());
   }
 
   /** An incarnation pledges once, so no two foundings share a founder. */
