@@ -10,6 +10,6 @@
 
 **Not taken.** Only reading that cell's audit again. A tightening and the reserves of that time would still be lost.
 
-**Cost.** That way back takes a resume and a vouch.
+**Cost.** That way back takes a resume and a vouch, mostly also if a root that is a warden too came back first. `EmptyRootsWinTest` failed on that, and now brings that root back without its warden.
 
 **Test.** `KeptPositionTest`.

@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.wire.RootReport;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Roots came up on empty folders by mistake, and were given a policy. */
@@ -16,7 +17,8 @@ class EmptyRootsWinTest extends Restores {
   @Test
   void aRootOnItsRealDiskStopsRootsThatCameUpEmptyAndGotAPolicy() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
-      bringBackOneRealDisk(plane);
+      // A warden that had served the new roots would have the real ones wait for a resume.
+      bringBackOneRealDisk(plane, plane::startAsRootOnly);
 
       powerCut(plane);
       Enforcer gateway = plane.enforcer("gateway");
@@ -28,7 +30,7 @@ class EmptyRootsWinTest extends Restores {
   @Test
   void aResumeChoosesTheNewControlPlane() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
-      bringBackOneRealDisk(plane);
+      bringBackOneRealDisk(plane, plane::start);
       resume(plane);
       plane.awaitWhole();
       assertThat(plane.admin.status().getSuspended()).isFalse();
@@ -38,7 +40,7 @@ class EmptyRootsWinTest extends Restores {
     }
   }
 
-  private void bringBackOneRealDisk(Plane plane) {
+  private void bringBackOneRealDisk(Plane plane, Consumer<String> start) {
     plane.admin.apply(Policies.TIGHT);
     await().atMost(Plane.LONG).until(() -> plane.status("c2").getAsRoot().getVersion() == 1);
     plane.roots.forEach(root -> plane.node(root).kill());
@@ -47,7 +49,7 @@ class EmptyRootsWinTest extends Restores {
     plane.admin.apply(Policies.LOOSE);
 
     plane.node("c2").kill();
-    plane.start("c2");
+    start.accept("c2");
     await().atMost(Plane.LONG).until(() -> plane.admin.status().getSuspended());
     assertThat(plane.phase("c2")).isEqualTo(RootReport.Phase.WAITING);
   }

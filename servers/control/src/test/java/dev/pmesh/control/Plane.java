@@ -119,6 +119,13 @@ final class Plane implements AutoCloseable {
     addresses.putAll(real);
   }
 
+  /** Starts a root of cell0 without its warden. */
+  void startAsRootOnly(String name) {
+    List<String> wardens = cells.remove("cell0");
+    start(name);
+    cells.put("cell0", wardens);
+  }
+
   /** Starts a node with flags that have another's former address. */
   void startMisinformed(String name, String other, String formerAddress) {
     String real = addresses.put(other, formerAddress);
