@@ -94,6 +94,12 @@ public final class RevokeCommand extends AdminCommand {
           "warning: no database can confirm this until it is run with the --authority "
               + Output.printable(issuer));
     }
+    if (RevocationLists.outdated(endorsed).isEmpty()
+        && endorsed.getListsList().stream()
+            .anyMatch(list -> list.getSigner() != 0 && !RevocationLists.isWhole(list, endorsed))) {
+      output.note(
+          "warning: another key of this authority's name has not signed. If it is still in use, run this with it too, or databases refuse all its certificates.");
+    }
     // As soon as it is committed, since the wait for others may fail.
     Supplier<Revocations> inForce = Suppliers.memoize(() -> tellDatabases(admin));
     admin.revoke(

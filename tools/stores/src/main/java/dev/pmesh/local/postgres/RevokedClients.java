@@ -109,7 +109,10 @@ public record RevokedClients(PostgresNode node) {
     Path lists = conf.resolve("revoked-" + Long.toHexString(RevocationLists.digest(all)) + ".pem");
     // All of them, as an authority may be about to be trusted.
     String text =
-        all.getListsList().stream().map(RevokedClients::pem).collect(Collectors.joining());
+        all.getListsList().stream()
+            .filter(list -> !isSuperseded(list, all))
+            .map(RevokedClients::pem)
+            .collect(Collectors.joining());
     write(lists, text);
     write(conf.resolve(FOR_LIBPQ), text);
     synchronized (SETTING_LOCK) {
@@ -129,6 +132,17 @@ public record RevokedClients(PostgresNode node) {
 
   private static String setting(Path lists) {
     return "ssl_crl_file = " + Settings.quote(lists.toString()) + "\n";
+  }
+
+  /**
+   * Whether it lacks certificates that a namesake has signed for, and its key is none that this
+   * server needs. That may be retired, or an intermediate. With no list, all its clients are
+   * refused.
+   */
+  private boolean isSuperseded(SignedList list, Revocations all) {
+    return !RevocationLists.isWhole(list, all)
+        && !RevocationLists.outdated(all).contains(list.getIssuer())
+        && authorities().allMatch(one -> RevocationLists.verified(list, one).isEmpty());
   }
 
   /** The authorities that have signed no such list. */

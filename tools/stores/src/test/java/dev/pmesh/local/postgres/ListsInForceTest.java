@@ -132,6 +132,25 @@ class ListsInForceTest {
     }
   }
 
+  @Test
+  void theShortListOfAnIntermediatesFormerKeyIsNotLeftInForce() throws Exception {
+    Authority old = namesake("old");
+    Authority renewed = namesake("renewed");
+    RevokedClients server = new RevokedClients(node("db"));
+    Path loaded = server.node().dir().resolve("conf").resolve(RevokedClients.FOR_LIBPQ);
+    Revocations both = renewed.endorse(old.endorse(revoking(issue(Role.OPERATOR, "thief"))));
+    server.shutOut(both);
+    assertThat(Files.readAllLines(loaded)).filteredOn(line -> line.contains("BEGIN")).hasSize(3);
+
+    Credentials stolen = old.issue(new Identity(Role.OPERATOR, "eve"), dir.resolve("eve"));
+    Revocations later =
+        renewed.endorse(RevocationLists.union(both, RevocationLists.of(stolen.certificate())));
+    server.shutOut(later);
+    assertThat(Files.readAllLines(loaded)).filteredOn(line -> line.contains("BEGIN")).hasSize(2);
+    server.shutOut(old.endorse(later));
+    assertThat(Files.readAllLines(loaded)).filteredOn(line -> line.contains("BEGIN")).hasSize(3);
+  }
+
   private Authority namesake(String folder) throws IOException {
     Path home = Files.createDirectory(dir.resolve(folder));
     Programs.run(
