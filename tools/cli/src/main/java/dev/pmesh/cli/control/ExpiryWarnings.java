@@ -1,5 +1,6 @@
 package dev.pmesh.cli.control;
 
+import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.protocol.wire.ClusterStatus;
 import dev.pmesh.protocol.wire.Expiring;
 import java.time.Instant;
@@ -10,6 +11,16 @@ import java.util.stream.Stream;
 /** The credentials that control nodes know to expire soon. */
 public final class ExpiryWarnings {
   private ExpiryWarnings() {}
+
+  /** Adds a local cluster's databases that have no keeper to tell of them. */
+  public static ClusterStatus withLocalDatabases(ClusterStatus status, ControlOptions control) {
+    if (!control.reachesLocal() || status.getNodesCount() == 0) {
+      return status;
+    }
+    ClusterStatus.Builder whole = status.toBuilder();
+    whole.getNodesBuilder(0).addAllExpiring(new KeeperlessDatabases(control.cluster()).expiring());
+    return whole.build();
+  }
 
   /** A line for each, the soonest first. */
   public static List<String> of(ClusterStatus status) {

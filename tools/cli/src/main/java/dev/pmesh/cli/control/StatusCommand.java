@@ -42,7 +42,7 @@ public final class StatusCommand extends AdminCommand {
 
   @Override
   int run(AdminClient admin) {
-    ClusterStatus status = admin.status();
+    ClusterStatus status = ExpiryWarnings.withLocalDatabases(admin.status(), control);
     List<String> ofBrokers = brokerProblems();
     List<String> problems = new ArrayList<>(databaseProblems(admin));
     Map<String, Object> fields = Fields.of(status);

@@ -67,7 +67,7 @@ public final class DoctorCommand implements Subcommand {
   /** Whether none has expired. */
   private boolean examineCertificates() {
     try (AdminClient admin = control.client(Role.ADMIN)) {
-      ClusterStatus status = admin.status();
+      ClusterStatus status = ExpiryWarnings.withLocalDatabases(admin.status(), control);
       ExpiryWarnings.of(status).forEach(output::note);
       return !ExpiryWarnings.anyExpired(status);
     }
