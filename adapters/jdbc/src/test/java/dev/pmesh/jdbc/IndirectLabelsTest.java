@@ -115,7 +115,7 @@ class IndirectLabelsTest extends OnDatabase {
     assertThat(labelOfTimeout("ads", update)).isEmpty();
     site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE", "religion");
     assertThat(labelOfTimeout("matcher", update)).contains("religion");
-    assertBlocked(() -> labelOfTimeout("ads", update));
+    assertWithheld(() -> labelOfTimeout("ads", update));
   }
 
   @Test
