@@ -85,8 +85,15 @@ final class Evidence {
 
   /** For a peer with no enforcer. None if it has both, since nothing then excuses a block. */
   int halfHeldBy(String peer) {
-    int halves = received.getOrDefault(peer, 0) & (Rules.LEFT | Rules.RIGHT);
-    return Integer.bitCount(halves) == 1 ? halves : 0;
+    return hasBothHalves(peer) ? 0 : halves(peer);
+  }
+
+  boolean hasBothHalves(String peer) {
+    return Integer.bitCount(halves(peer)) == 2;
+  }
+
+  private int halves(String peer) {
+    return received.getOrDefault(peer, 0) & (Rules.LEFT | Rules.RIGHT);
   }
 
   boolean arrived(String destination, long id, long by) {

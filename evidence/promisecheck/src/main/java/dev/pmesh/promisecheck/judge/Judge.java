@@ -273,6 +273,12 @@ public final class Judge {
   }
 
   private void conclude() {
+    for (String peer : List.of(Rules.TRAINER, Rules.ANALYST)) {
+      verdict.require(
+          !evidence.hasBothHalves(peer),
+          Promise.CHECKED_DELIVERY,
+          () -> peer + " got both halves of the forbidden pair");
+    }
     long last = 0;
     for (Event change : versions.acknowledged()) {
       long version = Long.parseLong(change.note());

@@ -67,7 +67,8 @@ final class Machine implements AutoCloseable {
   boolean controlCanLoseDisk(String name) {
     if (layout.roots().contains(name)) {
       // The timeline pauses a root on purpose before some of these, so the others are not asked.
-      return unadmitted.stream().allMatch(name::equals);
+      long others = unadmitted.stream().filter(other -> !other.equals(name)).count();
+      return others + 1 <= (layout.roots().size() - 1) / 2;
     }
     return control.status().getNodesList().stream().filter(NodeStatus::hasAsWarden).count()
             == layout.wardens().size()
@@ -81,6 +82,10 @@ final class Machine implements AutoCloseable {
       watcher.setDaemon(true);
       watcher.start();
     }
+  }
+
+  boolean rootsAreAdmitted() {
+    return unadmitted.isEmpty();
   }
 
   private void awaitAdmission(String name, String address) {

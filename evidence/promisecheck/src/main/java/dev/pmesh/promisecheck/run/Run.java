@@ -184,6 +184,7 @@ public final class Run {
       admin.keepChanging(loadEnds);
       Chores.sleepUntil(settled);
       long copying = Event.now();
+      Chores.insist("see every root admitted again", machine::rootsAreAdmitted);
       Chores.insist("copy the audit", new Auditor(machine)::copy);
       Chores.insist("copy the history", new Auditor(machine)::copyHistory);
       Chores.insist("copy the sums", new Auditor(machine)::copySums);

@@ -59,6 +59,19 @@ class JudgeTest {
   }
 
   @Test
+  void aPeerWithNoEnforcerGetsOnlyOneHalfOfAForbiddenPair() throws IOException {
+    assertThat(broken(delivery(Rules.ANALYST, Rules.LEFT, Rules.LEFT, 50))).isEmpty();
+    assertThat(broken(delivery(Rules.ANALYST, Rules.RIGHT, Rules.RIGHT, 60)))
+        .containsExactly(Promise.CHECKED_DELIVERY);
+    assertThat(
+            broken(
+                new Event(Kind.BLOCKED, Hop.QUERY, Rules.ANALYST, 0, Rules.RIGHT, -1, 70, 80, "a"),
+                new Event(
+                    Kind.AUDITED, Hop.NONE, Rules.ANALYST, 1, 0, Rules.RIGHT, 0, 0, "BLOCK a")))
+        .containsExactlyInAnyOrder(Promise.CHECKED_DELIVERY, Promise.ALLOWED_FLOWS_ARRIVE);
+  }
+
+  @Test
   void aSharedValueKeepsItsLabel() throws IOException {
     assertThat(broken(new Event(Kind.SHARED, Hop.CACHE, Rules.ORIGIN, 7, FAITH, FAITH, 1, 2, "")))
         .isEmpty();
@@ -127,12 +140,7 @@ class JudgeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "64, 16, 128, true",
-    "64, 16, 64, false",
-    "16, 16, 128, false",
-    "64, 128, 128, false"
-  })
+  @CsvSource({"64, 16, 128, true", "64, 16, 64, false", "16, 16, 128, false"})
   void theAnalystMayBeDeniedOnlyTheHalfOfAPairThatItNeverGets(
       int first, int second, int denied, boolean excused) throws IOException {
     assertThat(
