@@ -67,6 +67,22 @@ public final class Cluster implements AutoCloseable {
     this.tuning = tuning;
   }
 
+  /**
+   * A node would else pass for started, since something listens for it. A database's port may be
+   * held by its own server, which has outlived its keeper.
+   */
+  public void requireFreePorts() {
+    for (Place place : places) {
+      for (int port : place.kind() == Kind.DATABASE ? List.<Integer>of() : place.ports()) {
+        if (Ports.listening(place.host(), port)) {
+          throw new IllegalStateException(
+              "%s needs %s:%d, where another program listens"
+                  .formatted(place.name(), place.host(), port));
+        }
+      }
+    }
+  }
+
   /** Starts this machine's nodes, on the data that they have. Call {@link #awaitReady} next. */
   public void start() {
     new LostData(topology, folder, launches::database).requireNone(places);

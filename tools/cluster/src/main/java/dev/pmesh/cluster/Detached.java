@@ -27,6 +27,7 @@ public record Detached(String name, long pid, long startedMillis, long startedTi
   private static final long START_TOLERANCE_MILLIS = 5000;
 
   private static final int START_FIELD = 19;
+  private static final String FILE = "processes.json";
 
   static void record(ClusterFolder folder, Map<Place, Child> children) {
     JsonFiles.write(
@@ -42,8 +43,21 @@ public record Detached(String name, long pid, long startedMillis, long startedTi
       return List.of();
     }
     return Stream.of(JsonFiles.read(file(folder), Detached[].class))
-        .filter(node -> node.process().isPresent())
+        .filter(node -> node.process().isPresent() && !node.belongsBeside(folder))
         .toList();
+  }
+
+  /** A copy of a folder lists the processes of its original, which they work in. */
+  private boolean belongsBeside(ClusterFolder folder) {
+    try {
+      Path above = Path.of("/proc/" + pid + "/cwd").toRealPath();
+      while (above != null && !Files.exists(above.resolve(FILE))) {
+        above = above.getParent();
+      }
+      return above != null && !Files.isSameFile(above, folder.dir());
+    } catch (IOException goneOrNotLinux) {
+      return false;
+    }
   }
 
   /** Whether the folder's cluster is all on this machine, was started, and has stopped since. */
@@ -123,6 +137,6 @@ public record Detached(String name, long pid, long startedMillis, long startedTi
   }
 
   private static Path file(ClusterFolder folder) {
-    return folder.dir().resolve("processes.json");
+    return folder.dir().resolve(FILE);
   }
 }

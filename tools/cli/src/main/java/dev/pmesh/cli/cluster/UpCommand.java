@@ -80,6 +80,7 @@ public final class UpCommand implements Subcommand {
     try (Cluster nodes = new Cluster(topology, host, folder)) {
       // A session of their own keeps the nodes from ending with this terminal.
       nodes.decorate((place, launch) -> launch.through(List.of("setsid")));
+      nodes.requireFreePorts();
       nodes.recordProcesses();
       output.note("Starting " + nodes.places().size() + " nodes in " + folder.dir());
       nodes.start();

@@ -11,8 +11,11 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,13 +46,24 @@ class UpDownTest {
     assertThat(pmesh(1, "up")).contains("is up already");
     pmesh(0, "cert", "service", "ranker", dir.resolve("ranker").toString());
 
-    assertThat(pmesh(0, "down")).contains("control-0", "queue0-2", "shard0-0");
     ClusterFolder folder = new ClusterFolder(dir.resolve("cluster"));
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    for (String name : List.of("cluster.json", "processes.json")) {
+      Files.copy(folder.dir().resolve(name), copy.resolve(name));
+    }
+    assertThat(Detached.stop(new ClusterFolder(copy))).isEmpty();
+
+    assertThat(pmesh(0, "down")).contains("control-0", "queue0-2", "shard0-0");
     for (Place node : folder.topology().nodes()) {
       assertThat(Ports.listening(node.host(), node.ports().get(0))).as(node.name()).isFalse();
     }
 
     assertThat(pmesh(3, "status")).contains("is down: run 'pmesh up'");
+
+    int port = folder.topology().nodes().get(0).ports().get(0);
+    try (ServerSocket stranger = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {
+      assertThat(pmesh(1, "up")).contains("control-0 needs", port + ", where another program");
+    }
 
     pmesh(0, "up");
     try (Enforcer ranker = Enforcer.connect(dir.resolve("ranker"), folder.controlAddresses());
