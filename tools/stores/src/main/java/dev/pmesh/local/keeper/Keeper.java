@@ -217,6 +217,12 @@ public final class Keeper {
       own.promoted(replica.promote(own.term, own.mandate));
       log.info("This is the primary in term {}", own.term);
       spawn("checkpoint", this::checkpointSoon);
+      spawn(
+          "watchdog",
+          new Watchdog(
+              server.beginTenure(),
+              () -> steppedAt,
+              () -> own.isReplaceable() || health.reasonToYield().isPresent()));
     }
     // The server shares the wall clock. In this order, a freeze in between only shortens the lease.
     long wall = System.currentTimeMillis();

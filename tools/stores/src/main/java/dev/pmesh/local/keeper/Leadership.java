@@ -43,6 +43,7 @@ final class Leadership {
   private final AtomicLong leaseEnd;
   private final AtomicLongArray answeredAt = new AtomicLongArray(Shard.COPIES);
   private final AtomicLongArray fitAt = new AtomicLongArray(Shard.COPIES);
+  private volatile long freeAt;
   private long grantedUntil;
   private volatile boolean brief;
   private long looksLeft = FIRST_UNFOLLOWED_LOOKS;
@@ -62,6 +63,7 @@ final class Leadership {
     // Nothing commits without a standby, so nobody can then read from the old primary any more.
     this.followableAt = now + mandate.quietMillis();
     this.grantedUntil = now;
+    this.freeAt = now;
     this.leaseEnd = new AtomicLong(now);
     shard.others(mandate.winner()).forEach(other -> answeredAt.set(other, now));
     shard.others(mandate.winner()).forEach(other -> fitAt.set(other, now - ABSENT_MILLIS));
@@ -99,6 +101,11 @@ final class Leadership {
         .filter(other -> clockMillis.getAsLong() - fitAt.get(other) >= ABSENT_MILLIS)
         .map(other -> shard.copies().get(other).name())
         .toList();
+  }
+
+  /** Whether the term is over, or all three copies could meet to choose the next primary. */
+  boolean isReplaceable() {
+    return !lasts() || clockMillis.getAsLong() - freeAt < ABSENT_MILLIS;
   }
 
   /**
@@ -159,6 +166,9 @@ final class Leadership {
     void answered(Reply reply) {
       allegiance.learn(reply.standing());
       answeredAt.set(copy, clockMillis.getAsLong());
+      if (!alone || (reply.granted() && reply.standing().needs() == Standing.NOBODY)) {
+        freeAt = clockMillis.getAsLong();
+      }
       if (reply.granted()) {
         leaseEnd.accumulateAndGet(sent + LEASE_MILLIS, Math::max);
         delivered |= news != null;

@@ -41,8 +41,8 @@ final class Server {
   /** How often a standby looks for more log. */
   private static final int RETRY_MILLIS = 20;
 
-  /** A server that takes longer over the keeper's own small queries is restarted. */
-  private static final int HUNG_MILLIS = 5000;
+  /** A server that takes longer over the keeper's own small queries hangs. */
+  static final int HUNG_MILLIS = 5000;
 
   /** One that is cut off wakes every 5 s to connect, and even a hung one every 10 s for a timer. */
   private static final int IDLE_REPLAY_MILLIS = 7000;
@@ -78,8 +78,9 @@ final class Server {
   private final String awaited;
   private final Wait unfed = new Wait();
   private volatile @Nullable Child process;
-  private @Nullable Connection session;
-  private @Nullable Connection forLease;
+  private volatile @Nullable Connection session;
+  private volatile @Nullable Connection forLease;
+  private int patienceMillis = HUNG_MILLIS;
   private boolean paused;
 
   /** Whether its last run paused or ended by itself, as it does if its primary has outgrown it. */
@@ -278,9 +279,9 @@ final class Server {
     }
   }
 
-  private static Connection impatient(Connection connection) throws SQLException {
+  private Connection impatient(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      connection.setNetworkTimeout(Runnable::run, HUNG_MILLIS);
+      connection.setNetworkTimeout(Runnable::run, patienceMillis);
       statement.execute("SET synchronous_commit = off; SET lock_timeout = 100");
       return connection;
     } catch (SQLException e) {
@@ -414,6 +415,50 @@ final class Server {
     awaitFalse("SELECT pg_is_in_recovery()");
   }
 
+  /** From now until it ends, queries wait until a {@link Watchdog} gives up on them. */
+  Tenure beginTenure() throws SQLException {
+    patienceMillis = 0;
+    for (Connection open : connections()) {
+      open.setNetworkTimeout(Runnable::run, patienceMillis);
+    }
+    return new Tenure(Objects.requireNonNull(process));
+  }
+
+  private List<Connection> connections() {
+    return Stream.concat(Stream.ofNullable(session), Stream.ofNullable(forLease)).toList();
+  }
+
+  /** One run of the server as the primary, for any thread. */
+  final class Tenure {
+    private final Child primary;
+
+    private Tenure(Child primary) {
+      this.primary = primary;
+    }
+
+    boolean lasts() {
+      return primary.equals(process);
+    }
+
+    /** Its keeper sends no beats while a signal has stopped it. */
+    void wake() {
+      if (isStopped(primary.pid())) {
+        primary.resume();
+      }
+    }
+
+    void giveUp() {
+      List<Connection> open = connections();
+      try {
+        for (int i = 0; i < open.size() && lasts(); i++) {
+          open.get(i).abort(Runnable::run);
+        }
+      } catch (SQLException e) {
+        log.warn("Could not cut the connection to a hung server", e);
+      }
+    }
+  }
+
   /** Lets guards' statements run until a time, and gives the end of the log. */
   long extendLease(long untilMillis) throws SQLException {
     openForLease();
@@ -422,9 +467,7 @@ final class Server {
         statement.execute("SELECT setval(to_regclass('pmesh.lease'), " + untilMillis + ")");
       } catch (SQLException e) {
         // While a dump is being restored, the sequence is locked or gone, or the whole database.
-        if (e.getCause() instanceof SocketTimeoutException) {
-          throw e;
-        }
+        log.debug("Could not extend the lease", e);
       }
     }
     return Long.parseLong(query("SELECT pg_current_wal_flush_lsn() - '0/0'"));
@@ -467,6 +510,7 @@ final class Server {
   private void forget() {
     process = null;
     paused = false;
+    patienceMillis = HUNG_MILLIS;
     close(session);
     close(forLease);
     session = null;

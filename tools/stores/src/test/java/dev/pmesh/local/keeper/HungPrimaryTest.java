@@ -2,14 +2,13 @@ package dev.pmesh.local.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.ProcessTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** A primary whose server hangs, while its keeper runs on. */
+/** A primary whose server hangs or dies, while its keeper runs on. */
 class HungPrimaryTest extends Failovers {
   private static final String BACK_ALONE = "(?s)Restarting the server.*No primary can be chosen by";
 
@@ -20,7 +19,7 @@ class HungPrimaryTest extends Failovers {
     for (Node standby : without(first)) {
       signal("STOP", standby);
     }
-    first.keeper().handle().children().forEach(ProcessTrees::pause);
+    first.keeper().handle().children().forEach(ProcessHandle::destroyForcibly);
 
     eventually(
         () ->
@@ -39,15 +38,46 @@ class HungPrimaryTest extends Failovers {
   }
 
   @Test
-  void itIsWaitedForIfNobodyCouldTakeOver() throws Exception {
+  void itIsWaitedForWhileACopyIsAwayAndRestartedInDoubtOnceThatIsBack() throws Exception {
+    awaitServing(nodes);
     Node first = primary(nodes);
-    without(first).get(0).keeper().kill();
-    first.keeper().handle().children().forEach(ProcessTrees::pause);
-
+    Node away = without(first).get(0);
+    away.keeper().kill();
     Path log = first.keeper().launch().log();
-    eventually(() -> Files.readString(log).contains("An I/O error occurred"));
-    ExpectedFailure.of(
-        "disk-stall-ends-pair",
-        () -> assertThat(log).content().doesNotContain("Restarting the server"));
+
+    first.keeper().handle().children().forEach(ProcessTrees::pause);
+    eventually(() -> waits(log) == 1 || Files.readString(log).contains("Restarting the server"));
+    assertThat(log).content().doesNotContain("Restarting the server");
+    write(without(away));
+
+    // Nobody wakes these, so they stand for a disk that never comes back.
+    first
+        .keeper()
+        .handle()
+        .children()
+        .flatMap(ProcessHandle::children)
+        .forEach(ProcessTrees::pause);
+    eventually(() -> waits(log) == 2);
+    assertThat(log).content().doesNotContain("Restarting the server");
+
+    away.keeper().start();
+    eventually(() -> Files.readString(log).contains("Restarting the server"));
+    awaitServing(nodes);
+    write(nodes);
+    // The election needed all three, since only the standby that stayed was whole.
+    String logs = "";
+    for (Node node : nodes) {
+      logs += Files.readString(node.keeper().launch().log());
+    }
+    assertThat(logs)
+        .containsPattern(
+            "true, standing=Standing\\[copy="
+                + nodes.indexOf(first)
+                + ",[^\\]]*whole=false[^\\]]*\\], "
+                + "holding=Holding\\[logTerm=[1-9]");
+  }
+
+  private static long waits(Path log) throws Exception {
+    return Files.readAllLines(log).stream().filter(line -> line.contains("is waited for")).count();
   }
 }
