@@ -11,7 +11,7 @@
 **Cost.** One more value in the round trip of a commit, for three copies only. A guard whose writes pause asks once for the primary's lease.
 
 **Left.** A commit whose writer died with the database, and a whole site that goes back together: the journal [shows](../witness.md#the-last-second) that no witness can tell those from a power cut.
-The position lies just before the commit's record, so a snapshot from between the two passes as well. Operators' loads, and the labels that a guard writes after a rollback, note no position.
+The position lies just before the commit's record, so a snapshot from between the two passes as well.
 A guard needs up to 3 s to tell the roots, and copies that are back sooner serve other guards until it has, and they next verify the server.
 
 **Test.** `LastSecondTest.aWriterTellsAPowerCutFromARollbackToTheLastSecond`.
@@ -33,4 +33,28 @@ The two runs of [the last second](../witness.md#the-last-second) leave the same 
 | Writes go on while the roots are away | A token at the roots before each labelled write is acknowledged | Two more commits for each such write, and none in an outage of the roots |
 | No label weakens when two disks go back to the last second | Today's code | The row is served with the value and label that it had at that instant |
 
-Neither fix has been built or measured, so the bug is open and not given up. The first is the one to try.
+## Both were tried
+
+**A token before each acknowledgement** was built for the JDBC guard and the pipelined client. All writes of a process that wait together share one token. The main job then ran at 6,000 requests a second, for 20 s after 45 s of warm-up, in turn with 97e2d5a7 on a quiet machine of 32 cores:
+
+| | Without | With |
+| --- | --- | --- |
+| p50, ms | 21; 22; 22 | 47; 51; 57 |
+| p99, ms | 87; 80; 77 | 460; 410; 425 |
+| Events not yet consumed 10 s after the end | 0; 0; 0 | 219,000; 206,758; 166,124 |
+
+The consumers that write rows fell behind for good, so it cannot carry the job at a seventieth of Tidewell's traffic. Each process also keeps a commit of the roots under way for each shard, and all shards share those roots. It still leaves the time in which the roots are away.
+
+I had hoped to make only the commits wait that raise a label. That is not rare: 554 of the 1,895 rows that a short run of the main job wrote had risen. Nor is it sound. A second writer finds the label already raised by a first whose token is still to come, waits for nothing, and is acknowledged.
+
+**Doubt after each crash of two or three copies** is one condition in `Election.lineage`. With it, `WitnessedCopiesTest.rowsComeBackByThemselvesAfterAPowerCut` fails, as a site then needs an operator.
+Reading under high-water labels in place of refusing does not help: ads lose every mixed table until the vouch, and what carriers copy meanwhile stays closed for good.
+Sparing crashes that the roots shared would still need an operator for each power cut of a database's own machines, and would leave the likeliest rollback, that of a whole site.
+
+**So it is given up,** with rollback-outruns-writer, which only the first would close. What passes is a snapshot of at least two disks from the last second before a crash. The rows then have the values and labels of that one instant.
+
+## Two disks with no proof
+
+Beside a copy that had run throughout, two that had restarted were believed unless the roots knew both to be old. Two of which the roots know nothing may be just as old.
+Now one rule holds for every election: two copies must be whole or proved current, or the last primary must have stopped in good order. So two copies that crash after 10 s without the roots need a vouch, as three already did.
+`RulesTest.twoDisksOfWhichTheRootsKnowNothingAreInDoubtToo` was the expected failure.

@@ -133,7 +133,7 @@ final class Campaign {
       return List.of(new Contested(counted));
     }
     Mandate mandate = Election.decide(counted, term);
-    return Election.awaitsWitness(counted, mandate, term)
+    return Election.awaitsWitness(counted, term)
         ? List.of(new AwaitsWitness())
         : List.of(
             new Call(round, mandate.winner(), new Request(Kind.LEAD, term, null, mandate)),

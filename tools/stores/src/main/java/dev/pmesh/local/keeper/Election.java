@@ -45,11 +45,21 @@ final class Election {
     return Math.max(newest / Shard.COPIES + 1, nowMillis) * Shard.COPIES + proposer;
   }
 
-  /** Whether the roots' answers could still put a mandate's commits in doubt, or out of it. */
-  static boolean awaitsWitness(List<Reply> votes, Mandate mandate, long term) {
-    Lineage next = mandate.lineage();
-    long against = next.witnessed() == term ? disks(votes, Verdict.CURRENT) : lostDisks(votes);
-    return next.origin() != term && against + disks(votes, Verdict.PENDING) >= 2;
+  /** Whether the roots' answers could still put the commits in doubt, or out of it. */
+  static boolean awaitsWitness(List<Reply> votes, long term) {
+    return witnessedIf(Verdict.CURRENT, votes, term) != witnessedIf(Verdict.WENT_BACK, votes, term);
+  }
+
+  private static long witnessedIf(Verdict answer, List<Reply> votes, long term) {
+    List<Reply> answered =
+        votes.stream()
+            .map(
+                vote ->
+                    held(vote).disk() == Verdict.PENDING
+                        ? new Reply(true, vote.standing(), held(vote).judged(answer), 0, "")
+                        : vote)
+            .toList();
+    return decide(answered, term).lineage().witnessed();
   }
 
   /** How many are known to lack what they may have confirmed: the empty, the copied and the old. */
@@ -102,14 +112,14 @@ final class Election {
     if (lostDisks(votes) >= 2) {
       return new Lineage(last.origin(), term, term, seats);
     }
-    if (votes.stream().anyMatch(vote -> vote.standing().whole())) {
-      return last;
-    }
+    long whole = votes.stream().filter(vote -> vote.standing().whole()).count();
     boolean clean =
         votes.stream().anyMatch(v -> held(v).clean() && held(v).logTerm() == best.logTerm());
-    // Of two disks that did not go back, one has each commit.
-    boolean complete = clean || disks(votes, Verdict.CURRENT) >= 2;
-    return new Lineage(last.origin(), complete ? last.witnessed() : term, term, seats);
+    // Of two disks that did not go back, one has each commit. An unproved one counts for nothing.
+    boolean complete = clean || whole + disks(votes, Verdict.CURRENT) >= 2;
+    return complete && whole > 0
+        ? last
+        : new Lineage(last.origin(), complete ? last.witnessed() : term, term, seats);
   }
 
   private static Holding held(Reply vote) {

@@ -102,8 +102,18 @@ class RulesTest {
   @Test
   void twoDisksOfWhichTheRootsKnowNothingAreInDoubtToo() {
     Holding unproved = held(5, 90).judged(Verdict.UNKNOWN);
-    String outcome = besideAWholeCopy(unproved, unproved);
-    ExpectedFailure.of("unseen-rollbacks", () -> assertThat(outcome).isEqualTo("doubts"));
+    for (Holding other : List.of(unproved, NOTHING, held(5, 90).judged(Verdict.WENT_BACK))) {
+      assertThat(besideAWholeCopy(unproved, other)).as("%s", other).isEqualTo("doubts");
+    }
+    assertThat(besideAWholeCopy(unproved, held(5, 90).judged(Verdict.PENDING))).isEqualTo("waits");
+    assertThat(besideAWholeCopy(unproved, held(5, 90).judged(Verdict.CURRENT))).isEqualTo("serves");
+  }
+
+  @Test
+  void primaryThatCrashedWhileAStandbyIsAwayVotesWithTheOneThatStayed() {
+    Reply crashed = returned(0, held(5, 100).judged(Verdict.CURRENT));
+    boolean chosen = Election.isQuorum(List.of(crashed, vote(1, true, 0)));
+    ExpectedFailure.of("K43", () -> assertThat(chosen).isTrue());
   }
 
   private static String besideAWholeCopy(Holding one, Holding other) {
@@ -116,7 +126,7 @@ class RulesTest {
 
   private static String outcome(Reply... votes) {
     Request.Mandate mandate = Election.decide(List.of(votes), 9);
-    if (Election.awaitsWitness(List.of(votes), mandate, 9)) {
+    if (Election.awaitsWitness(List.of(votes), 9)) {
       return "waits";
     }
     return mandate.lineage().witnessed() == 9 ? "doubts" : "serves";
