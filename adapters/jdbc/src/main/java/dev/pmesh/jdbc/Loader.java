@@ -122,7 +122,7 @@ public final class Loader {
     OperatorSessions.set(other, SETTING, declaration());
   }
 
-  /** Ends the declaration. */
+  /** Ends the declaration. From then on, guards notice if a restore loses what was written. */
   public void end() throws SQLException {
     if (id == null) {
       return;
@@ -133,6 +133,8 @@ public final class Loader {
     } finally {
       Declarations.end(operator, id);
     }
+    Access access = Access.on(operator);
+    new RestoreToken(control, Installation.read(access).name()).cover(access);
   }
 
   /** Undoes {@link #admit}. */

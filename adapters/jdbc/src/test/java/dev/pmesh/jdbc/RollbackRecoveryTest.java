@@ -6,10 +6,14 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.local.postgres.Binaries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +61,28 @@ class RollbackRecoveryTest extends Recovery {
     await()
         .atMost(PATIENCE)
         .until(() -> !Arrays.equals(site.mesh.registry().get(TOKEN).orElseThrow(), mark));
+    onA.kill();
+    putSnapshotBack();
+    server.start(a);
+    site.vouch();
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void aRollbackToBeforeAnOperatorsLoadIsFoundOutThoughAnOperatorVouches() throws Exception {
+    start(false);
+    site.closeGuard("app");
+    try (Connection operator = site.operator();
+        Statement statement = operator.createStatement()) {
+      Enforcer app = site.mesh.enforcer("app");
+      Loader loader = new Loader(operator, app);
+      loader.declareRows(Map.of("notes", app.gate().policy().label(List.of("religion"))));
+      snapshot();
+      site.closeGuard("app");
+      statement.execute(RAISE);
+      loader.end();
+    }
     onA.kill();
     putSnapshotBack();
     server.start(a);

@@ -5,6 +5,7 @@ import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.cluster.RunCommand;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.Loader;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -83,6 +84,11 @@ public final class WriteCommand implements Subcommand {
       } catch (SQLException e) {
         // As after a restore. The declaration still ends with this connection.
         output.note("Columns that it rewrote stay refused: " + e.getMessage());
+      } catch (RefusedException e) {
+        output.note(
+            "What it wrote stands, but until a service next writes, a rollback of it can pass for"
+                + " a crash: "
+                + e.getMessage());
       }
       return code;
     }

@@ -20,7 +20,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A site whose three copies of a database hold a public row and a secret one. */
@@ -44,16 +43,26 @@ abstract class SiteWithNotes extends WholeSite {
 
   /** Returns once the writer, left alone, has told the roots of that write. */
   void cutPowerAfter(Client writer, String write) {
-    List<Place> copies = cluster.places(Kind.DATABASE);
-    List<ProcessHandle> processes =
-        copies.stream()
-            .map(copy -> cluster.child(copy).handle())
-            .flatMap(keeper -> Stream.concat(Stream.of(keeper), keeper.descendants()))
-            .toList();
+    cutPowerAfter(() -> writer.run("edit-faith", write));
+  }
+
+  void cutPowerAfter(Write write) {
+    List<ProcessHandle> keepers =
+        cluster.places(Kind.DATABASE).stream().map(copy -> cluster.child(copy).handle()).toList();
+    List<ProcessHandle> servers = keepers.stream().flatMap(ProcessHandle::descendants).toList();
     byte[] before = told();
-    eventually(() -> writer.run("edit-faith", write));
-    processes.forEach(ProcessHandle::destroyForcibly);
+    eventually(
+        () -> {
+          write.run();
+          // At once, since a guard that finds them alive 1.5 s later has nothing to tell.
+          keepers.forEach(ProcessHandle::destroyForcibly);
+        });
+    servers.forEach(ProcessHandle::destroyForcibly);
     eventually(() -> assertThat(told()).isNotEqualTo(before));
+  }
+
+  interface Write {
+    void run() throws SQLException;
   }
 
   byte[] told() {
@@ -97,6 +106,18 @@ abstract class SiteWithNotes extends WholeSite {
           Statement statement = guarded.createStatement();
           Scope zone = enforcer.enter(route)) {
         assertThat(!statement.execute(sql) || statement.getResultSet().next()).isTrue();
+      }
+    }
+
+    /** The row gains the label under which the transaction was given up. */
+    void rollBackOnASecret() throws SQLException {
+      try (Connection guarded = guard.getConnection();
+          Statement statement = guarded.createStatement();
+          Scope zone = enforcer.enter("browse")) {
+        guarded.setAutoCommit(false);
+        statement.execute("UPDATE notes SET text = 'new' WHERE id = 1");
+        assertThat(statement.executeQuery("SELECT id FROM notes WHERE id = 2").next()).isTrue();
+        guarded.rollback();
       }
     }
 

@@ -83,7 +83,7 @@ record Relabelling(Session session, List<Debt> debts) {
    */
   void pledge() {
     try {
-      Access access = impatient(session.access());
+      Access access = impatient();
       for (Map.Entry<Rise, StringJoiner> keys : rises(mayBeAllowed(access)).entrySet()) {
         pledge(access, keys.getKey(), keys.getValue().toString());
       }
@@ -143,20 +143,23 @@ record Relabelling(Session session, List<Debt> debts) {
   }
 
   /** A migration may be waiting for the transaction, and a statement here for the migration. */
-  private static Access impatient(Access patient) {
+  private Access impatient() throws SQLException {
+    Access patient = noted();
     return new Access() {
       @Override
       public <T> T call(Task<T> task) throws SQLException {
         return patient.call(
-            idle ->
-                Queries.inTransaction(
-                    idle,
-                    () -> {
-                      Queries.run(idle, ON_ITS_OWN + "; " + BE_IMPATIENT);
-                      return task.run(idle);
-                    }));
+            own -> {
+              Queries.run(own, ON_ITS_OWN + "; " + BE_IMPATIENT);
+              return task.run(own);
+            });
       }
     }.within(patient.timeoutSeconds());
+  }
+
+  /** The loss of these labels must be noticed, like that of a caller's commit. */
+  private Access noted() throws SQLException {
+    return session.database().lastCommit().noting(session.access());
   }
 
   /** In a transaction of its own. Gives whether it was needed. */
@@ -181,7 +184,7 @@ record Relabelling(Session session, List<Debt> debts) {
   void ontoRows() throws SQLException {
     Map<Rise, StringJoiner> rises = payable(session.access());
     if (!rises.isEmpty()) {
-      session.access().call(idle -> Queries.inTransaction(idle, () -> alone(idle, rises)));
+      noted().call(own -> alone(own, rises));
     }
   }
 
@@ -195,7 +198,7 @@ record Relabelling(Session session, List<Debt> debts) {
               .run("SELECT 1 FROM pmesh.tables WHERE id = ?", table.id())
               .isEmpty()) {
         session.raiseHighWater(table, debt.label());
-        session.access().run(Transaction.RAISE_FLOOR, table.id(), StoredLabel.text(debt.label()));
+        noted().run(Transaction.RAISE_FLOOR, table.id(), StoredLabel.text(debt.label()));
       }
     }
   }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.spi.Registry;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -85,6 +87,31 @@ public final class LastCommit {
           new Reach(term, LogSequenceNumber.valueOf(position).asLong()),
           (known, next) -> next.isPast(known) ? next : known);
     }
+  }
+
+  /** Makes each call a transaction, whose commit is noted if it has written. */
+  public Access noting(Access plain) {
+    return new Access() {
+      @Override
+      public <T> T call(Task<T> task) throws SQLException {
+        return plain.call(
+            idle -> {
+              List<String> position = new ArrayList<>();
+              T result =
+                  Queries.inTransaction(
+                      idle,
+                      () -> {
+                        T done = task.run(idle);
+                        if (isWanted()) {
+                          position.addAll(Access.on(idle).run("SELECT " + POSITION));
+                        }
+                        return done;
+                      });
+              position.forEach(LastCommit.this::note);
+              return result;
+            });
+      }
+    }.within(plain.timeoutSeconds());
   }
 
   /** Call before a server is verified. */

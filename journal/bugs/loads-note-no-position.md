@@ -1,0 +1,12 @@
+# Loads, and the labels that a rollback leaves, had no witness
+
+**Found by** reading, with [unseen-rollbacks](unseen-rollbacks.md).
+
+**How it showed.** An operator's declared write raises a row, and a snapshot from before it is put back. No token had followed the write, so that passed for a crash, and a truthful vouch about the crash served the old label.
+A guard that labels rows after a rollback did so on a connection of its own, and remembered no position.
+
+**Fix.** The end of a declaration records a token, as an erasure does. A guard's own transactions on labels go through `LastCommit.noting`.
+
+**Cost.** A commit of the roots for each load. With three copies, one more round trip in each such transaction.
+
+**Tests.** `RollbackRecoveryTest.aRollbackToBeforeAnOperatorsLoadIsFoundOutThoughAnOperatorVouches` and `LastSecondTest.labelsThatARollbackLeavesAreWitnessedToo`.
