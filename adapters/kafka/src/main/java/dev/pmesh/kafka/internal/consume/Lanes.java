@@ -197,7 +197,7 @@ final class Lanes implements AutoCloseable {
       }
       String present =
           asked.computeIfAbsent(lane.topic.name, name -> ids.markOf(brokers.apply(name)));
-      if (!present.equals(lane.topicMark)) {
+      if (!present.equals(lane.topicMark) && consumer.assignment().contains(lane.partition)) {
         remade.put(lane, present);
       }
     }

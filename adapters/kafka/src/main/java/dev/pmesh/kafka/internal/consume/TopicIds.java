@@ -25,6 +25,7 @@ final class TopicIds {
   }
 
   /** Of the topic that the client fetches from. No record comes before this has changed. */
+  @SuppressWarnings("ReferenceEquality") // Kafka makes a new one at each change.
   String markOf(String topic) {
     Cluster now = metadata.fetch();
     if (now != known) {
