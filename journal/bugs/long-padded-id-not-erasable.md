@@ -10,7 +10,7 @@
 
 **Not taken.** A hashed key of its own could not be found from the plain number, so a withdrawal under one would not bind the other.
 
-**Second fix** (long-padded-ids). A grant under the plain number lifted that refusal. Now rows under such an id have no member, as a header or key with it had none, so no choice opens them. Nor does that grant end the erasure.
+A grant under the plain number then lifted that refusal: see [long-padded-ids](long-padded-ids.md).
 
 **Cost.** Their data never reaches a purpose with consent, and the plain number counts as erased too, though its rows stay.
 

@@ -9,8 +9,14 @@ import java.util.Locale;
  * @param member as {@link Members#key} gives it
  * @param purpose a key of the policy's {@code consent}; for an erasure, the id's {@link
  *     Members#form} if the key does not hold it
+ * @param check tells her id from others with its key, or is 0 if there are none or it is not known
  */
-public record Choice(long member, Action action, String purpose) {
+public record Choice(long member, Action action, String purpose, long check) {
+  /** For an integer id, which is its own key. */
+  public Choice(long member, Action action, String purpose) {
+    this(member, action, purpose, 0);
+  }
+
   /** What a member can decide. */
   public enum Action {
     GRANT,

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -47,6 +48,11 @@ public final class Choices {
    * after this name.
    */
   private static final String ERASED = "erased";
+
+  /** The erased keys whose ids are known, and the {@linkplain Choice#check checks} of those ids. */
+  private static final String CHECKED = "checked erasures";
+
+  private static final String CHECKS = "checks of erasures";
 
   /** The numbers under which a padded id has ever withdrawn or been erased. */
   private static final String PADDED = "padded";
@@ -171,11 +177,18 @@ public final class Choices {
         .anyMatch(name -> name.startsWith(ERASED) && set(name).contains(member));
   }
 
-  /** The same, for her id. */
+  /** The same, for her id, and not for another that only has its key. */
   public boolean isErased(String id) {
     String form = Members.form(id);
-    return set(ERASED + form).contains(Members.key(form.isEmpty() ? id : Members.plain(id)))
-        || (!form.isEmpty() && Members.isId(id) && set(ERASED).contains(Members.key(id)));
+    return form.isEmpty()
+        ? isErased(Members.key(id), id)
+        : set(ERASED + form).contains(Members.key(Members.plain(id)))
+            || (Members.isId(id) && isErased(Members.key(id), id));
+  }
+
+  private boolean isErased(long key, String id) {
+    return set(ERASED).contains(key)
+        && (!set(CHECKED).contains(key) || set(CHECKS).contains(Members.check(id)));
   }
 
   /** The same, but not for a number under which only some padded id's erasure is filed. */
@@ -205,6 +218,11 @@ public final class Choices {
     return form.isEmpty() || key < 0 ? key : Members.key(form.replace("#", String.valueOf(key)));
   }
 
+  /** Whether the same keys are {@linkplain #isErasedAsWritten erased}. */
+  public boolean hasSameErasures(Choices other) {
+    return this == other || set(ERASED).digest == other.set(ERASED).digest;
+  }
+
   /** Whether any member was ever erased. */
   public boolean hasErasures() {
     return sets.containsKey(ONCE_ERASED);
@@ -223,6 +241,9 @@ public final class Choices {
     for (Choice choice : choices) {
       long member = choice.member();
       boolean grant = choice.action() == Action.GRANT;
+      if (member < 0 && (grant || choice.action() == Action.ERASE)) {
+        noteId(choice, in);
+      }
       if (choice.action() == Action.ERASE) {
         in.apply(ONCE_ERASED).put(member, true);
         erasures.add(ERASED + choice.purpose());
@@ -253,6 +274,30 @@ public final class Choices {
     return new Choices(next);
   }
 
+  /** Keeps which id is erased. While an erasure with no check stands, it is any with that key. */
+  private void noteId(Choice choice, Function<String, Map<Long, Boolean>> in) {
+    long member = choice.member();
+    boolean erases = choice.action() == Action.ERASE;
+    if (erases ? !choice.purpose().isEmpty() : !has(ERASED, member, in)) {
+      return;
+    }
+    boolean known = choice.check() != 0 && (has(CHECKED, member, in) || !has(ERASED, member, in));
+    in.apply(CHECKED).put(member, erases && known);
+    in.apply(CHECKS).put(choice.check(), erases && known);
+  }
+
+  private boolean has(String name, long member, Function<String, Map<Long, Boolean>> in) {
+    return in.apply(name).getOrDefault(member, set(name).contains(member));
+  }
+
+  /** The same without these members' grants. What those have lifted stays lifted. */
+  public Choices withoutGrants(Set<Long> members) {
+    Map<Long, Boolean> gone = members.stream().collect(Collectors.toMap(key -> key, key -> false));
+    Map<String, MemberSet> next = new TreeMap<>(sets);
+    next.replaceAll((name, set) -> name.startsWith(GRANTED) ? set.with(gone) : set);
+    return new Choices(next);
+  }
+
   /** Keeps which was the later of a grant and a withdrawal from a relative of its purpose. */
   private void noteOrder(
       Choice choice, Set<String> names, Function<String, Map<Long, Boolean>> in) {
@@ -265,8 +310,7 @@ public final class Choices {
       return;
     }
     for (String other : relatives(choice.purpose(), names)) {
-      if (in.apply(WITHDRAWN + other)
-          .getOrDefault(member, set(WITHDRAWN + other).contains(member))) {
+      if (has(WITHDRAWN + other, member, in)) {
         names.add(lifted(other) + choice.purpose());
         in.apply(lifted(other) + choice.purpose()).put(member, true);
       }

@@ -48,19 +48,19 @@ public enum Ids {
   }
 
   public Choice grant(String member, String purpose) {
-    return clear(member, new Choice(Members.checkedKey(member), Choice.Action.GRANT, purpose));
+    return clear(member, Members.checkedKey(member), Choice.Action.GRANT, purpose);
   }
 
   public Choice withdraw(String member, String purpose) {
-    return clear(member, new Choice(Members.refusalKey(member), Choice.Action.WITHDRAW, purpose));
+    return clear(member, Members.refusalKey(member), Choice.Action.WITHDRAW, purpose);
   }
 
   public Choice erase(String member) {
     String form = Members.isId(member) ? "" : Members.form(member);
-    return clear(member, new Choice(Members.refusalKey(member), Choice.Action.ERASE, form));
+    return clear(member, Members.refusalKey(member), Choice.Action.ERASE, form);
   }
 
-  private Choice clear(String id, Choice choice) {
+  private Choice clear(String id, long key, Choice.Action action, String purpose) {
     if (!Members.isNumber(id) && !isClear(id)) {
       throw new IllegalArgumentException(
           "the id "
@@ -68,6 +68,6 @@ public enum Ids {
               + " is a formatted number, stands for no id, or has a character that ids seldom have;"
               + " write it plainly, or give 'pmesh consent' --text-ids if your stores spell it so");
     }
-    return choice;
+    return new Choice(key, action, purpose, key < 0 ? Members.check(id) : 0);
   }
 }

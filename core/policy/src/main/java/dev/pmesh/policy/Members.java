@@ -178,10 +178,20 @@ public final class Members {
     return digest(id.getBytes(UTF_8)) | Long.MIN_VALUE;
   }
 
+  /** More bits of an id's hash, never 0. Each padding of a number has a check of its own. */
+  static long check(String id) {
+    long key = key(isId(id) ? id : plain(id));
+    return (sha256(plain(id).getBytes(UTF_8)).getLong(Long.BYTES) ^ key) | 1;
+  }
+
   /** The first 64 bits of the SHA-256. */
   static long digest(byte[] bytes) {
+    return sha256(bytes).getLong();
+  }
+
+  private static ByteBuffer sha256(byte[] bytes) {
     try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java platform has SHA-256", e);
     }

@@ -42,18 +42,20 @@ class ConsentOpenBugsTest {
         "batches-block-others", () -> assertThat(ads.check(sent)).isEqualTo(Verdict.ALLOW));
   }
 
+  @Test
+  void aPaddedIdsWithdrawalLeavesAnotherMemberWithItsNumberAlone() {
+    choose(Choice.withdraw("007", "ads"));
+    assertKeptFromAds("007");
+    Verdict his = policy.destination("ads").check(Label.PUBLIC.about(policy.consent().of("7")));
+    ExpectedFailure.of("padded-ids-share-refusals", () -> assertThat(his).isEqualTo(Verdict.ALLOW));
+  }
+
   /** One hashed key in 64 is also some padded number's. */
   @Test
-  void twoIdsNeverShareTheirChoices() {
-    for (int n = 0; ; n++) {
-      String hers = "member-" + n;
-      long key = Members.key(hers);
-      String his = "0" + Members.unpadded(key);
-      if (Members.key(his) == key) {
-        choose(Choice.withdraw(hers, "ads"), Choice.grant(his, "ads"));
-        ExpectedFailure.of("id-hashes-collide", () -> assertKeptFromAds(hers));
-        return;
-      }
-    }
+  void aGrantAdmitsNoOtherIdThatHasNeverChosen() {
+    policy = Policy.EMPTY.next(TEXT.replace("opt_out", "opt_in")).inForce(1, Choices.NONE);
+    assertKeptFromAds("member-13165");
+    choose(Choice.grant("0775232873828438", "ads"));
+    ExpectedFailure.of("id-hashes-collide", () -> assertKeptFromAds("member-13165"));
   }
 }
