@@ -41,8 +41,7 @@ An independent tester (a model) **read these changes and did not run them**, up 
 
 | Change | Commit | Verdict | Why | To give the strictness back |
 | --- | --- | --- | --- | --- |
-| Under consent, the stand-in's consumers that write each member's row take batches of one | fd0088d3 | **Weaker** | The workload still says 64 and 100. The product now blocks such a batch once and takes it apart, and no run under load meets that. The old sizes were not tried. | Keep the sizes, let `BlockedException` leave the handler, and excuse only a block whose records come again. |
-| The stand-in's checker lets a record's target explain its skip | fd0088d3 | **Weaker** | Only `browse` and `view_profile` read their target. A needless skip of a swipe's record now passes if that unrelated member has withdrawn. | Count the target only if the record's flow has a step with that key. |
+| Under consent, the stand-in's consumers that write each member's row took batches of one, and its checker let any record's target explain its skip | fd0088d3 | Was weaker | They [have their sizes back](bugs/batches-block-others.md), and a target counts only where the record's flow reads it. Nobody else has checked that yet. | |
 | `IntermediatesTest`'s case of a root's first list is in `AdminCommandsTest`, with no database | 954994b0 | **Weaker**, slightly | It runs `control revoke` and asserts the lists in force, but no database makes it wait. | Run it with a database, and expect exit 3. |
 | `IndirectLabelsTest` asks that a commit fail behind a lock, in place of a rollback's label | 8b2f5178 | **Weaker**, slightly | It expects 55P03, but no rollback is compared with the commit. | Compare rows and labels after both ends, with the guard closed. One attempt timed out in its own wait, for a reason that was not found. |
 | `ThreadLocalsTest` expects a label after a reset to a computed value | 7e91f411, 92ea84c3 | Intended | That reset was the bug, and a constant's is still checked. A new case expects no label if a secret sets a flag to the value that it has. | |

@@ -34,6 +34,10 @@ public final class Gate {
   public static final String MIXING_RULE =
       "a member's row or record would hold other members' data";
 
+  /** That of a block after which a batch's records come again. */
+  public static final String DIVIDING_RULE =
+      "a batch that stores under its members is done again member by member";
+
   private final LoadingCache<String, Target> targets;
   private final Target self;
   private final Lease lease;
@@ -394,7 +398,7 @@ public final class Gate {
   @CheckReturnValue
   public @Nullable Denial tryMix(Zone zone, Label label, Target store) {
     return zone.owner() instanceof Divisible batch && batch.divide()
-        ? reject(zone, label, store, MIXING_RULE)
+        ? reject(zone, label, store, DIVIDING_RULE)
         : null;
   }
 

@@ -24,5 +24,7 @@ public enum Count {
   /** Blocks that only a withdrawal explains, of a request's data or one record. */
   BLOCKED_FOR_CONSENT,
   /** The same, of what a batch had made from several members' records. */
-  BLOCKED_AGGREGATES
+  BLOCKED_AGGREGATES,
+  /** Blocks that only have a batch come again member by member. Its records are still owed. */
+  DIVIDED_BATCHES
 }

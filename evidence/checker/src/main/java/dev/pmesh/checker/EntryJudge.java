@@ -81,7 +81,9 @@ final class EntryJudge implements History {
     tally.blocked(parties.get(0));
     requireAudited(auditId, reference);
     var block = new Block(parties, touched, from, to, reference);
-    if (!justified(block, touched)) {
+    if (evidence.dividesBatch(auditId)) {
+      tally.count(Count.DIVIDED_BATCHES);
+    } else if (!justified(block, touched)) {
       doubted.add(block);
       if (doubted.size() >= MAX_DOUBTED_BLOCKS) {
         settleDoubts();

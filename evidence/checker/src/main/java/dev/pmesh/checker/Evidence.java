@@ -23,6 +23,11 @@ public interface Evidence {
   /** Whether the audit holds a block with this id. */
   boolean hasBlock(String auditId);
 
+  /** Whether that block only made a consumer take its batch apart. */
+  default boolean dividesBatch(String auditId) {
+    return false;
+  }
+
   /** How many uses of the declassifier the audit holds under this reference. */
   long declassifications(String declassifier, String reference);
 

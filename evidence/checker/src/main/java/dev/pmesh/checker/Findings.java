@@ -57,7 +57,7 @@ public record Findings(
   public Map<String, Long> ofConsent() {
     Map<String, Long> counts = new LinkedHashMap<>();
     if (count(Count.WITHDRAWALS) > 0) {
-      EnumSet.range(Count.WITHDRAWALS, Count.BLOCKED_AGGREGATES)
+      EnumSet.range(Count.WITHDRAWALS, Count.DIVIDED_BATCHES)
           .forEach(what -> counts.put(what.name().toLowerCase(Locale.ROOT), count(what)));
     }
     return counts;

@@ -34,7 +34,12 @@ final class Fixtures {
       new Evidence() {
         @Override
         public boolean hasBlock(String auditId) {
-          return auditId.equals("b1");
+          return auditId.equals("b1") || dividesBatch(auditId);
+        }
+
+        @Override
+        public boolean dividesBatch(String auditId) {
+          return auditId.equals("divides");
         }
 
         @Override

@@ -73,6 +73,15 @@ class JudgeTest {
   }
 
   @Test
+  void onlyTheBlockThatTakesABatchApartIsExcusedForThat() throws IOException {
+    history.blocked(List.of("ads"), CLICKS, "divides", 50, 51, "batch");
+    history.blocked(List.of("ads"), CLICKS, "b1", 52, 53, "batch");
+
+    assertThat(report().needlessBlocks()).isEqualTo(1);
+    assertThat(Fixtures.judge(folder).count(Count.DIVIDED_BATCHES)).isEqualTo(1);
+  }
+
+  @Test
   void anObserverMayGetOnlyWhatWasAuditedFirstAndOnlyUntilItEnforces(@TempDir Path other)
       throws IOException {
     History observed = HistoryWriter.create(other, "ads");

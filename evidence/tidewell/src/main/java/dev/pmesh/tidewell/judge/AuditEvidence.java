@@ -8,6 +8,7 @@ import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.checker.Evidence;
 import dev.pmesh.checker.Provenance;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.tidewell.plan.RunClock;
@@ -37,6 +38,12 @@ final class AuditEvidence implements Evidence {
   public boolean hasBlock(String auditId) {
     AuditId id = AuditId.parse(auditId);
     return written(id.incarnation()).blocks.get(Math.toIntExact(id.sequence()));
+  }
+
+  @Override
+  public boolean dividesBatch(String auditId) {
+    AuditId id = AuditId.parse(auditId);
+    return written(id.incarnation()).divisions.get(Math.toIntExact(id.sequence()));
   }
 
   @Override
@@ -74,6 +81,7 @@ final class AuditEvidence implements Evidence {
 
   private static final class Written {
     final BitSet blocks = new BitSet();
+    final BitSet divisions = new BitSet();
     final Multiset<String> uses = HashMultiset.create();
 
     void add(AuditRecord record) {
@@ -81,7 +89,9 @@ final class AuditEvidence implements Evidence {
       if (event.kind() == AuditEvent.Kind.DECLASSIFY) {
         uses.add(event.destination() + " " + event.reference());
       } else if (event.kind() == AuditEvent.Kind.BLOCK) {
-        blocks.set(Math.toIntExact(record.id().sequence()));
+        int number = Math.toIntExact(record.id().sequence());
+        blocks.set(number);
+        divisions.set(number, event.rule().equals(Gate.DIVIDING_RULE));
       }
     }
   }

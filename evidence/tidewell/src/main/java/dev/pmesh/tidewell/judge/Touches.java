@@ -57,7 +57,7 @@ final class Touches {
     return all;
   }
 
-  /** A request, and so its record, may also have read of its target. */
+  /** A request may also have read of its target. A record holds that only if its flow does. */
   Map<String, Members> members(Set<String> references) {
     return find(
         references,
@@ -65,8 +65,16 @@ final class Touches {
             cause.batch().isEmpty()
                 ? new Members(List.of(cause.actor(), cause.target()), false)
                 : new Members(cause.batch(), cause.batch().size() > 1),
-        (record, event) ->
-            new Members(List.of(event.cause().actor(), event.cause().target()), false));
+        (record, event) -> new Members(membersOfRecord(event.cause()), false));
+  }
+
+  private List<Integer> membersOfRecord(Cause cause) {
+    Flow flow = workload.flows().get(cause.flow());
+    // A consumer's record may hold what the request before it read.
+    boolean targets =
+        flow instanceof Flow.Consumer
+            || flow.root().tree().anyMatch(step -> step.key() == Step.Key.TARGET);
+    return targets ? List.of(cause.actor(), cause.target()) : List.of(cause.actor());
   }
 
   private <T> Map<String, T> find(

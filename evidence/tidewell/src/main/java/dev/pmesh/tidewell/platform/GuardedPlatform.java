@@ -19,7 +19,6 @@ import dev.pmesh.tidewell.plan.PolicyText;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.wire.Truths;
 import dev.pmesh.tidewell.workload.Flow;
-import dev.pmesh.tidewell.workload.Step;
 import io.grpc.ServerBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
@@ -104,20 +103,13 @@ public final class GuardedPlatform implements Platform {
 
   @Override
   public Subscription subscribe(String bootstrap, Flow.Consumer flow, Subscriber subscriber) {
-    // A row would hold the data of the whole batch's members. A handler that passes the block on
-    // is given single members from then on, but this one counts blocks itself.
-    boolean singly =
-        enforcer.gate().lastPolicy().consent().isUsed()
-            && flow.root().tree().anyMatch(step -> step.key() == Step.Key.EACH);
     GuardedConsumer consumer =
         new GuardedKafka(enforcer, bootstrap)
             .consumer(flow.name(), new ByteArrayDeserializer(), new ByteArrayDeserializer())
             .topics(flow.topic())
             .onBlocked(b -> subscriber.skipped(b.partition(), b.offset(), b.auditId().toString()))
             .startBatches(
-                singly ? 1 : flow.batch(),
-                Duration.ofMillis(flow.maxWaitMillis()),
-                subscriber::handle);
+                flow.batch(), Duration.ofMillis(flow.maxWaitMillis()), subscriber::handle);
     return new Subscription() {
       @Override
       public void rewind(Instant to) {

@@ -95,6 +95,10 @@ final class Batches implements Platform.Subscriber {
     if (outcome == Outcome.FAILED) {
       throw new IllegalStateException("a step of " + flow.name() + " failed");
     }
+    if (batch.size() > 1 && setting.recorder().needsConsent()) {
+      // Its records then come again one by one, so that no member's are lost for another's sake.
+      work.passBlockOn();
+    }
     for (int i = 0; i < batch.size(); i++) {
       Message event = events.get(i);
       consumed(batch.get(i).partition(), batch.get(i).offset());

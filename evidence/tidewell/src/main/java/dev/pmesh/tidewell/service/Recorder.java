@@ -106,6 +106,11 @@ final class Recorder {
     }
   }
 
+  /** Whether any destination does. */
+  boolean needsConsent() {
+    return !needingConsent.isEmpty();
+  }
+
   boolean needsConsent(String destination) {
     return needingConsent.contains(destination);
   }
@@ -176,7 +181,7 @@ final class Recorder {
   private @Nullable String auditId(Work work, Throwable error) {
     for (Throwable cause : Throwables.getCausalChain(error)) {
       if (cause instanceof BlockedException block) {
-        work.markAudited();
+        work.markBlocked(block);
         meter.count(work.second, Count.BLOCKS);
         return block.auditId().toString();
       }

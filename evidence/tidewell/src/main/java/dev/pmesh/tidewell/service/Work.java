@@ -22,6 +22,7 @@ final class Work {
   private volatile Provenance truth;
   private volatile boolean audited;
   private volatile boolean degraded;
+  private volatile @Nullable RuntimeException block;
 
   Work(Unit unit, Cause cause, double second, long deadline, Provenance truth) {
     this(unit, cause, second, deadline, truth, null);
@@ -57,6 +58,19 @@ final class Work {
 
   void markAudited() {
     outermost.audited = true;
+  }
+
+  void markBlocked(RuntimeException cause) {
+    markAudited();
+    outermost.block = cause;
+  }
+
+  /** Throws a block that one of its steps has met. */
+  void passBlockOn() {
+    RuntimeException met = block;
+    if (met != null) {
+      throw met;
+    }
   }
 
   void markDegraded() {
