@@ -13,11 +13,10 @@ Keyed state hides her value at once, and the state's next write adds her tombsto
 | --- | --- |
 | Block her tombstones too | They are how a compacted topic or a Streams table learns to drop her. |
 | Write the tombstones when the erasure arrives | A state that only reads would become a second writer, and stop its owner. |
-| Skip records of topics that are not under `subjects`, by their labels | Those name up to eight members, whose data would go too. |
+| Skip each record of a topic with no entry whose label names her | Those name up to eight members, whose data would go too. So only a record that names her alone is hers. |
 
 **Cost.** Once anybody is erased, one lookup for each record of such a topic. A state goes through its keys after each change of choices, with at most a hundredth of its time.
 
-**Still open.** The bytes stay until retention or compaction drops them, and a changelog that is not compacted keeps them. A grant makes her a member again, and what a topic still holds is then read again.
-Enforcers know who is erased and not since when. To mark the records that are written after her grant would skip for good those of older releases and plain writers.
+**Still open:** [erasure-leaves-copies](erasure-leaves-copies.md).
 
 **Test.** `ErasedRecordsTest`, whose last case is expected to fail.

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +69,27 @@ class ErasedRecordsTest extends KafkaScenario {
     mesh.erase(7);
     emitFor("7", null);
     expect(watch("worker", events), "another's [city]", "null [city]");
+  }
+
+  @Test
+  void inATopicWithNoEntryARecordIsHersIfItsLabelNamesHerAlone() {
+    mesh.apply(POLICY + "consent: {ads: opt_out}");
+    emitOf("hers", 7);
+    emitOf("both", 7, 8);
+    emitOf("his", 8);
+    mesh.erase(7);
+    assertThatThrownBy(() -> emitOf("late", 7)).isInstanceOf(BlockedException.class);
+    expect(watch("worker", events), "both []", "his []");
+  }
+
+  private void emitOf(String value, int... members) {
+    Enforcer writer = mesh.enforcer("gateway");
+    try (Scope scope = zone("gateway")) {
+      for (int member : members) {
+        Zone.current().join(writer.consent().of(member), "a member");
+      }
+      Calls.await(gateway.send(new ProducerRecord<>(events, "key", value)));
+    }
   }
 
   @Test

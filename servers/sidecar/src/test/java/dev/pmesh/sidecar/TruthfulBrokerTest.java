@@ -366,6 +366,18 @@ class TruthfulBrokerTest extends BrokerScenario {
 
   @Test
   void aTransactionStandsThoughItsProgramGetsAnotherMemberBeforeTheCommit() throws Exception {
+    String out = broker.topic("out");
+    assertThat(commitAfterAnotherMember(out, "{}")).containsExactly("sent");
+    assertThat(read(out, 1)).containsExactly("copy [city]");
+  }
+
+  @Test
+  void itIsMadeAgainIfOnlyItsRecordsLabelCanNameMembers() throws Exception {
+    assertThat(commitAfterAnotherMember(broker.topic("out"), "{'pmesh.omitted': 'x'}"))
+        .containsExactly("sent", "again");
+  }
+
+  private List<String> commitAfterAnotherMember(String out, String headers) throws Exception {
     mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {\"topic:t-*\": key}\n");
     List<String> inputs = List.of(broker.topic("in"), broker.topic("in"));
     try (var producer =
@@ -375,7 +387,6 @@ class TruthfulBrokerTest extends BrokerScenario {
         request("town", () -> producer.send(new ProducerRecord<>(topic, member, "Oslo")).get());
       }
     }
-    String out = broker.topic("out");
     Rig.Running job =
         python(
             "scorer",
@@ -384,15 +395,18 @@ class TruthfulBrokerTest extends BrokerScenario {
         producer.init_transactions()
         read(sys.argv[2], 1)
         producer.begin_transaction()
-        send(producer, sys.argv[1], 'copy', key='0')
+        send(producer, sys.argv[1], 'copy', key='0', headers=%s)
         read(sys.argv[3], 1)
-        producer.commit_transaction()
-        """,
+        try:
+            producer.commit_transaction()
+        except KafkaException:
+            print('again')
+        """
+                .formatted(headers),
             out,
             inputs.get(0),
             inputs.get(1));
-    assertThat(job.lines()).containsExactly("sent");
-    assertThat(read(out, 1)).containsExactly("copy [city]");
+    return job.lines();
   }
 
   private void withdrawFromAds(String... members) {

@@ -216,7 +216,7 @@ final class Produce {
     if (denial != null) {
       return denial;
     }
-    proxy.transactions.wrote(request.transactionalId(), writer.peer, topic, label);
+    proxy.transactions.wrote(request.transactionalId(), writer.peer, topic, label, headers);
     LabelHeader.add(headers, key, value, topic, label, policy);
     to.append(record.timestamp(), key, value, headers.toArray());
     return null;

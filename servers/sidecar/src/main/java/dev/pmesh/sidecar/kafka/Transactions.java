@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -37,7 +38,8 @@ final class Transactions {
    */
   private static final Pattern STREAMS = Pattern.compile("-StreamThread-\\d+-producer$");
 
-  private record Write(Peer writer, Topic topic, Label label) {}
+  /** It is {@code unkeyed} if only its label says whose it is. */
+  private record Write(Peer writer, Topic topic, Label label, boolean unkeyed) {}
 
   private static final class Open {
     final Set<Write> writes = ConcurrentHashMap.newKeySet();
@@ -72,10 +74,11 @@ final class Transactions {
     return transaction == null ? Label.PUBLIC : transaction.floor;
   }
 
-  void wrote(@Nullable String id, Peer writer, Topic topic, Label label) {
+  void wrote(@Nullable String id, Peer writer, Topic topic, Label label, Headers headers) {
     Open transaction = id == null ? null : open.get(id);
     if (transaction != null) {
-      transaction.writes.add(new Write(writer, topic, label));
+      boolean unkeyed = topic.under(gate.lastPolicy()).leavesMembersToTheLabel(headers);
+      transaction.writes.add(new Write(writer, topic, label, unkeyed));
     }
   }
 
@@ -135,6 +138,8 @@ final class Transactions {
   /** By what a header keeps. A program that fetches ahead gains members all the time. */
   private boolean hasAllOf(Write write, Label label) {
     Topic.Rules rules = write.topic.under(gate.policy());
-    return rules.stored(write.label).portable().covers(rules.stored(label).portable());
+    return write.unkeyed
+        ? write.label.portable().covers(label.portable())
+        : rules.stored(write.label).portable().covers(rules.stored(label).portable());
   }
 }

@@ -91,6 +91,11 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
           : writers.subjects().besides(subject.of(key, headers));
     }
 
+    /** Whether a record's header says whose it is, and so has all its members. */
+    public boolean leavesMembersToTheLabel(Headers headers) {
+      return subject == null || subject.isLeftToTheLabel(headers);
+    }
+
     /** What a commit can add to a record's label. */
     public Label stored(Label label) {
       return subject == null ? label : label.withoutSubjects();
@@ -110,18 +115,21 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
       return subject == null ? deciders : deciders.apartFromConsent();
     }
 
-    /** Whether any record here may be an erased member's. */
+    /** Whether any key here may be an erased member's. */
     public boolean hasErasures() {
       return subject != null && consent.hasErasures();
     }
 
     /**
      * Whether a record is an erased member's. A tombstone is not, as it tells readers to drop her.
+     * In a topic with no entry it is hers if its label names her alone.
      */
     public boolean isErased(
         Label label, byte @Nullable [] key, byte @Nullable [] value, Headers headers) {
-      if (subject == null || !consent.hasErasures()) {
+      if (!consent.hasErasures()) {
         return false;
+      } else if (subject == null) {
+        return !aggregates && value != null && consent.isErased(label.subjects());
       }
       return subject.isLeftToTheLabel(headers)
           ? consent.isErased(label.subjects())
