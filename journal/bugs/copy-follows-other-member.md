@@ -11,7 +11,6 @@
 **Cost.** A marked row is closed to those purposes for good, also while all consent. Under `consent`, an update by a named member's request that does not list her leaves the pipelined path, and a JDBC batch of such writes runs entry by entry.
 A consumer that stores its batch under each member gets one member a batch. A policy with no `consent` pays two tests of a flag for each write.
 
-**What is left.** These still store others' data as the row's own: triggers, functions, `MERGE` and writes inside `WITH`; a read through an untraced statement; and what comes back from a peer or an unstamped file.
-An erasure does not delete a marked row. `MembersOpenBugsTest` shows the first kind as `indirect-copy-follows-other-member`.
+**What that left** is in [indirect-copy-follows-other-member](indirect-copy-follows-other-member.md).
 
 **Test.** `StrangersRowsTest`, `MembersRecordsTest.herDataInHisRecordFollowsBothOfThem` and `aBatchThatIsPassedOnUnderEachMemberOutlastsTheOthersWithdrawals`, and the lattice's properties in `ConsentTest`.

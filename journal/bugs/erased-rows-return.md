@@ -16,6 +16,7 @@ A row that was inserted before the erasure and committed after it came back too.
 
 **Not taken.** Leaving erased members out of every read. Each carrier's scan would have to name its members, and her rows would still be stored.
 
-**Left.** A process that stands still between its check and sending an insert, for the whole of an erasure, still puts the row back.
+**A write that stands still** between its check and the server, for the whole of an erasure, also put the row back. So if anybody has been erased meanwhile, the guard checks again once the statement has run.
+By then it holds a lock for which later erasures wait. A write that commits by itself gives way to one in a transaction, unless the fence covers it under the same erasures.
 
-**Test.** `ManyMembersRowsTest.anErasedMembersRowCannotBeInsertedUntilSheGrants`, and for the rest `ComputedMembersTest`.
+**Test.** `ManyMembersRowsTest.anErasedMembersRowCannotBeInsertedUntilSheGrants`, and for the rest `ComputedMembersTest` and `ErasuresMeanwhileTest`.

@@ -209,6 +209,31 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- For a guard whose statement writes rows that it does not label. The setting pmesh.marking gives each
+-- table's column, and whose data goes in: one member's key, 'all' or null. This marks the rows of others
+-- and those that change hands, and lists their tables in pmesh.marked, with 0 for any row that it spares.
+CREATE OR REPLACE FUNCTION pmesh.mark_row(part regclass, was anyelement, now anyelement, label text, place tid)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  target oid := pmesh.root(part);
+  rule jsonb := current_setting('pmesh.marking')::jsonb -> target::text;
+  former text;
+  id text;
+BEGIN
+  IF rule IS NULL OR strpos(label, '{strangers}') > 0 THEN
+    RETURN NULL;
+  END IF;
+  EXECUTE format('SELECT rtrim(concat(($1).%1$I)), rtrim(concat(($2).%1$I))', rule ->> 0) INTO former, id USING was, now;
+  IF former NOT IN ('', id) OR rule ->> 1 <> concat(pmesh.exact_member(id)) THEN
+    -- Another trigger may have updated it since.
+    PERFORM pmesh.relabel(part, currtid2(part::text, place), pmesh.joined(label, '{strangers}'));
+  ELSE
+    target := 0;
+  END IF;
+  RETURN (SELECT set_config('pmesh.marked', (marked || target)::text, true)
+    FROM CAST(current_setting('pmesh.marked') AS oid[]) marked WHERE target <> ALL (marked));
+END $$;
+
 -- A session compiles this anew for each trigger, and goes through all such plans whenever any table
 -- is analysed or changed. So it has as few as can be. See journal/bugs/loads-of-many-tables.md.
 CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
@@ -227,11 +252,14 @@ BEGIN
     -- Only now does it have its generated columns, and what other triggers gave it.
     unused := CASE WHEN current_setting('pmesh.unnamed', true) <> '' THEN pmesh.note_member(TG_RELID, NULL, NEW)
       WHEN current_setting('pmesh.looking', true) = 'on'
-      THEN pmesh.look_up(TG_RELID, pmesh.expect_rows(pmesh.root(TG_RELID)), NEW) END;
+      THEN pmesh.look_up(TG_RELID, pmesh.expect_rows(pmesh.root(TG_RELID)), NEW) END
+      || CASE WHEN current_setting('pmesh.marking', true) <> '' THEN pmesh.mark_row(TG_RELID, NULL, NEW, NEW.pmesh_label, NEW.ctid) END;
   ELSIF TG_LEVEL = 'ROW' THEN
     NEW.pmesh_label := pmesh.bypassed(TG_RELID, TG_LEVEL, TG_OP, NEW.pmesh_label, OLD.pmesh_label, NEW.ctid);
     unused := CASE WHEN current_setting('pmesh.guard', true) IN ('wide', 'untraced')
       THEN CASE WHEN TG_OP = 'UPDATE' AND current_setting('pmesh.unnamed', true) <> '' THEN pmesh.note_member(TG_RELID, OLD, NEW) END
+        || CASE WHEN TG_OP = 'UPDATE' AND current_setting('pmesh.marking', true) <> ''
+          THEN pmesh.mark_row(TG_RELID, OLD, NEW, NEW.pmesh_label, NEW.ctid) END
       WHEN TG_OP = 'INSERT' THEN pmesh.inserted(TG_RELID)
       ELSE concat(pmesh.keep_label(TG_RELID, OLD, NEW), pmesh.look_up_change(TG_RELID, OLD, NEW)) END;
   ELSE

@@ -22,19 +22,26 @@ ALTER TABLE pmesh.tables ADD IF NOT EXISTS listed_late boolean NOT NULL DEFAULT 
 -- The tables that got a row past the guard which may be such a member's. No writer waits for another here.
 CREATE TABLE IF NOT EXISTS pmesh.arrivals (tbl int, id uuid DEFAULT gen_random_uuid(), PRIMARY KEY (tbl, id));
 
+-- The id that such a row has, if it is known. She may have granted since.
+ALTER TABLE pmesh.arrivals ADD IF NOT EXISTS member text;
+
 -- In microseconds since 1970. No snapshot hides a sequence's value.
 CREATE SEQUENCE IF NOT EXISTS pmesh.last_erasure;
 
 CREATE OR REPLACE FUNCTION pmesh.keeps_snapshot() RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT current_setting('transaction_isolation') IN ('repeatable read', 'serializable') $$;
 
-CREATE OR REPLACE FUNCTION pmesh.note_arrival(target regclass, always boolean DEFAULT false) RETURNS void
+DROP FUNCTION IF EXISTS pmesh.note_arrival(regclass, boolean);
+
+-- An id gets an entry for each row, as a guard may be taking an earlier one away.
+CREATE OR REPLACE FUNCTION pmesh.note_arrival(target regclass, whose text DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO pmesh.arrivals SELECT id FROM pmesh.tables t
-  WHERE rel = target AND (always OR NOT EXISTS (SELECT FROM pmesh.arrivals WHERE tbl = t.id));
-  IF FOUND THEN
-    PERFORM pmesh.new_epoch() FROM pmesh.tables WHERE rel = target AND member_column IS NOT NULL;
+  INSERT INTO pmesh.arrivals (tbl, member) SELECT id, whose FROM pmesh.tables t
+  WHERE rel = target AND (whose IS NOT NULL OR NOT EXISTS (SELECT FROM pmesh.arrivals WHERE tbl = t.id AND member IS NULL));
+  IF FOUND AND current_setting('pmesh.arrived', true) IS DISTINCT FROM 'on' THEN
+    PERFORM pmesh.new_epoch(), set_config('pmesh.arrived', 'on', true)
+    FROM pmesh.tables WHERE rel = target AND member_column IS NOT NULL;
   END IF;
 END $$;
 
@@ -70,7 +77,7 @@ DECLARE
 BEGIN
   EXECUTE format('SELECT concat(($1).%I)', col) INTO id USING given;
   key := coalesce(pmesh.exact_member(rtrim(id)), pmesh.member(rtrim(id)));
-  PERFORM pmesh.note_arrival(pmesh.root(part), pmesh.keeps_snapshot()) FROM pmesh.erased
+  PERFORM pmesh.note_arrival(pmesh.root(part), rtrim(id)) FROM pmesh.erased
   -- An erasure counts what its own triggers insert.
   WHERE member = key AND concat(current_setting('pmesh.erasing', true)) = '';
   RETURN NULL;
@@ -127,13 +134,25 @@ BEGIN
   RETURN EXISTS (SELECT FROM pmesh.tables WHERE id = table_id AND member_column = col);
 END $$;
 
+-- A guard's word that some arrivals, and some keys in an edition, are of members who have granted since.
+CREATE OR REPLACE FUNCTION pmesh.welcome(table_id int, entries uuid[], keys int8[], as_of int8) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  DELETE FROM pmesh.arrivals WHERE tbl = table_id AND id IN (SELECT id FROM pmesh.arrivals
+    WHERE tbl = table_id AND id = ANY (entries) AND member IS NOT NULL FOR UPDATE SKIP LOCKED);
+  DELETE FROM pmesh.erased WHERE member IN (SELECT member FROM pmesh.erased
+    WHERE member = ANY (keys) AND edition < as_of FOR UPDATE SKIP LOCKED) $$;
+
 -- Each return of rows has a value of its own, so that no sweep which began before it counts.
 CREATE OR REPLACE FUNCTION pmesh.owe_sweep(target regclass) RETURNS void LANGUAGE sql AS $$
   UPDATE pmesh.tables SET swept = gen_random_uuid() WHERE rel = target $$;
 
+-- Each reason to think that a table has an erased member's row, with her id if that is known.
+CREATE OR REPLACE FUNCTION pmesh.suspicions() RETURNS TABLE (tbl int, id uuid, member text) LANGUAGE sql STABLE AS $$
+  SELECT tbl, id, member FROM pmesh.arrivals UNION ALL SELECT id, NULL, NULL FROM pmesh.tables
+  WHERE split_part(swept, ' ', 1) <> (SELECT split_part(pmesh.here(), ' ', 1)) $$;
+
 CREATE OR REPLACE FUNCTION pmesh.unswept() RETURNS TABLE (id int, swept text) LANGUAGE sql STABLE AS $$
-  SELECT id, swept FROM pmesh.tables
-  WHERE id IN (SELECT tbl FROM pmesh.arrivals) OR split_part(swept, ' ', 1) <> (SELECT split_part(pmesh.here(), ' ', 1)) $$;
+  SELECT id, swept FROM pmesh.tables WHERE id IN (SELECT tbl FROM pmesh.suspicions()) $$;
 
 CREATE OR REPLACE FUNCTION pmesh.note_sweeps(owed text[], patient boolean) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

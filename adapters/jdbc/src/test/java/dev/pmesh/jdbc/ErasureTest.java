@@ -1,8 +1,10 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Qualifier;
 import java.sql.SQLException;
 import java.util.Map;
@@ -124,6 +126,25 @@ class ErasureTest extends OnOwnDatabase {
     site.admin(write.formatted(2));
 
     assertFails("55000", () -> site.ask("matcher", "SELECT id FROM t_hers"));
+  }
+
+  @Test
+  void aRowPastTheGuardOfOneWhoHasGrantedSinceClosesNothing() throws SQLException {
+    create(HERS);
+    assertThat(site.ask("matcher", "TABLE t_hers").rows()).hasSize(2);
+    erase("2");
+    site.mesh.grant(2, "ads");
+    site.admin("INSERT INTO t_hers VALUES (2, 'back')");
+    assertThat(site.ask("matcher", "TABLE t_hers").rows()).containsOnly("1|a", "2|back");
+
+    erase("2");
+    site.admin("INSERT INTO t_hers VALUES (2, 'late')");
+    assertFails("55000", () -> site.ask("matcher", "TABLE t_hers"));
+    ExpectedFailure.of(
+        "late-row-closes-table",
+        () ->
+            assertThatCode(() -> site.ask("matcher", "SELECT body FROM t_hers WHERE id = 1"))
+                .doesNotThrowAnyException());
   }
 
   @Test

@@ -7,7 +7,9 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,24 +45,45 @@ class MembersOpenBugsTest extends OnDatabase {
   }
 
   @Test
-  void whatMergeCopiesIntoAnotherMembersRowStaysHers() throws SQLException {
-    site.write(
-        "MERGE INTO notes n USING (SELECT name FROM members WHERE id = 1) m ON n.id = 2"
-            + " WHEN NOT MATCHED THEN INSERT (id, body) VALUES (2, m.name)");
+  void aRowThatHerDataHasDecidedEndsWithHerWithdrawal() throws SQLException {
+    try (Scope zone = site.enter("app")) {
+      Connection app = site.connection("app");
+      assertThat(Site.run(app, "SELECT count(*) FROM members WHERE name = 'Ann'"))
+          .containsExactly("1");
+      Site.run(app, "INSERT INTO notes (id, body) VALUES (2, 'Ann is here')");
+    }
     site.mesh.withdraw(1, "ads");
     var read = site.ask("ads", "SELECT body FROM notes").rows();
-    ExpectedFailure.of(
-        "indirect-copy-follows-other-member", () -> assertThat(read).doesNotContain("Ann"));
+    ExpectedFailure.of("indirect-copy-follows-other-member", () -> assertThat(read).isEmpty());
   }
 
   @Test
-  void aMarkedRowLeavesOtherMembersCopiesAlone() throws SQLException {
+  void aMarkedRowPassesWhileAllItsMembersConsent() throws SQLException {
+    site.write("INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1");
+    var read = site.ask("ads", "SELECT body FROM notes").rows();
+    ExpectedFailure.of("marked-rows-stay-closed", () -> assertThat(read).contains("Ann"));
+  }
+
+  @Test
+  void aMarkedRowLeavesOtherMembersMergedRowsAlone() throws SQLException {
     site.write("INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1");
     site.write("INSERT INTO notes (id, body) VALUES (3, 'Cyril')");
     site.write(
-        "UPDATE members m SET name = body FROM notes n WHERE n.id = m.id AND body = 'Cyril'");
+        "MERGE INTO members m USING notes n ON n.id = m.id WHEN MATCHED THEN UPDATE SET name = n.body");
     var read = site.ask("ads", "SELECT name FROM members").rows();
     ExpectedFailure.of("one-marked-row-spreads", () -> assertThat(read).contains("Cyril"));
+  }
+
+  @Test
+  void anOpenQueryOutlastsTheWithdrawalOfOneWhoIsNotInIt() throws SQLException {
+    try (Scope zone = site.enter("ads");
+        Statement query = site.connection("ads").createStatement();
+        ResultSet rows = query.executeQuery("SELECT DISTINCT name FROM members")) {
+      site.mesh.withdraw(99, "ads");
+      ExpectedFailure.of(
+          "withdrawals-end-large-queries",
+          () -> assertThatCode(rows::next).doesNotThrowAnyException());
+    }
   }
 
   @Test

@@ -217,7 +217,7 @@ final class Site extends Fixtures implements AutoCloseable {
     return result;
   }
 
-  private void watch(String service, Consumer<String> texts) {
+  void watch(String service, Consumer<String> texts) {
     DataSource driver = plain(Role.SERVICE, service);
     DataSource watched =
         Reflection.newProxy(

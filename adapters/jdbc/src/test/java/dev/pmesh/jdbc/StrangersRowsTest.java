@@ -203,6 +203,42 @@ class StrangersRowsTest extends OnDatabase {
         .containsExactly("Cy");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          INSERT INTO notes (id, body) SELECT owner, max(body) FROM t_photos GROUP BY owner
+          INSERT INTO notes (id, body) SELECT DISTINCT m.id, 'x' FROM members m JOIN t_photos p ON p.owner = m.id ON CONFLICT (id) DO UPDATE SET body = excluded.body
+          INSERT INTO notes (id) VALUES (1), (2), (3); UPDATE notes SET body = p.body FROM t_photos p WHERE p.owner = notes.id
+          """)
+  void aCopyPassesAMarkOnOnlyToItsOwnMembersRows(String statements) throws SQLException {
+    request("1", "INSERT INTO t_photos VALUES (21, 2, 'hers')");
+    request("job", statements);
+    assertThat(forAds("SELECT id FROM notes")).containsOnly("1", "3");
+    assertThat(mayGoToAds("app", "SELECT id FROM notes WHERE n = 0")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT max(body) FROM t_photos WHERE owner = #; INSERT INTO notes (id) VALUES (#)
+          SELECT DISTINCT body FROM t_photos WHERE owner = # ORDER BY 1; INSERT INTO notes (id) VALUES (#)
+          SELECT name, (SELECT max(body) FROM t_photos WHERE owner = #) FROM members WHERE id = #; INSERT INTO notes (id) VALUES (#)
+          INSERT INTO notes (id, body) SELECT #, max(body) FROM t_photos WHERE owner = #
+          INSERT INTO notes (id, body) VALUES (#, (SELECT max(body) FROM t_photos WHERE owner = #))
+          """)
+  void aMarkedRowBearsOnlyOnWhatIsReadOfItsOwnMember(String statements) throws SQLException {
+    request("1", "INSERT INTO t_photos VALUES (21, 2, 'hers')");
+    request("job", statements.replace("#", "2"));
+    request("job", statements.replace("#", "3"));
+    assertThat(forAds("SELECT id FROM notes")).containsExactly("3");
+  }
+
   @Test
   void eachEntryOfABatchIsJudgedByItsOwnRow() throws SQLException {
     Connection app = site.connection("app");

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param extensible whether it is a SELECT whose rows are plain rows of its scans, with no
  *     subquery, grouping, aggregate, window, DISTINCT, set operation or set-returning function, so
  *     that columns can be appended
+ * @param oneList whether it is one SELECT, which so takes {@linkplain Rewrite#constants constants}
  * @param keyJoined whether it is extensible and only inner-joins tables on their whole primary
  *     keys, so that there is at most one result row a key. Other conditions and LIMIT may still
  *     drop rows.
@@ -48,6 +49,7 @@ public record Analysis(
     boolean advisory,
     boolean readsClock,
     boolean extensible,
+    boolean oneList,
     boolean keyJoined,
     boolean lookup,
     Function<Rewrite, Sql> renderer) {
@@ -89,7 +91,7 @@ public record Analysis(
     return render(Rewrite.NONE).text().contains(word);
   }
 
-  /** The same statement, taken to depend on all rows of its tables. */
+  /** The same statement, taken to depend on all rows of its tables. A write keeps its limits. */
   public Analysis withoutRanges() {
     List<Scan> whole =
         scans.stream()
@@ -103,7 +105,7 @@ public record Analysis(
                         null,
                         s.target(),
                         s.omissible(),
-                        Map.of(),
+                        changes.isEmpty() ? Map.of() : s.limits(),
                         s.ties(),
                         s.place()))
             .toList();
@@ -131,6 +133,7 @@ public record Analysis(
         advisory,
         readsClock,
         extensible,
+        oneList,
         stillKeyJoined,
         false,
         printer);

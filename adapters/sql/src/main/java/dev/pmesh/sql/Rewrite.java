@@ -72,6 +72,11 @@ public interface Rewrite {
     return List.of();
   }
 
+  /** The last columns of a query that has {@link Analysis#oneList}. They use none of its rows. */
+  default List<Sql> constants() {
+    return List.of();
+  }
+
   /**
    * How a query groups its rows.
    *

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     #NO_PARAMETER} for any other value but NULL
  * @param constants the values of those that are given only plain literals and parameters
  * @param proposed those to which an upsert gives their own {@code excluded} value
+ * @param selected for those that a SELECT gives one of its columns, how {@link Rewrite#inserted}
+ *     can name that
  * @param changesKey whether a SET clause assigns a primary-key column
  * @param newKey the literal or parameter, with its casts, that SET gives each such column, or null
  *     if it computes one. Those that keep their value are left out, as are those to which an upsert
@@ -35,6 +37,7 @@ public record Write(
     ImmutableListMultimap<String, Integer> values,
     Map<String, List<Sql>> constants,
     Set<String> proposed,
+    Map<String, String> selected,
     boolean changesKey,
     @Nullable Map<String, Sql> newKey,
     OnConflict onConflict,

@@ -109,6 +109,7 @@ public final class SchemaQuery {
         false,
         false,
         false,
+        false,
         tokens.mayReadTheClock(),
         false,
         false,

@@ -26,6 +26,8 @@ final class ColumnValues {
   private final Set<String> computed = new HashSet<>();
   private final Set<String> asProposed = new HashSet<>();
 
+  private final Map<String, String> selected = new HashMap<>();
+
   ColumnValues(Tokens tokens) {
     this.tokens = tokens;
   }
@@ -76,6 +78,14 @@ final class ColumnValues {
           : Sql.of(token.text());
     }
     return token.isText() && !token.text().contains("'") ? Sql.of("'" + token.text() + "'") : null;
+  }
+
+  void addSelected(String column, String reference) {
+    selected.put(column, reference);
+  }
+
+  Map<String, String> selected() {
+    return Map.copyOf(selected);
   }
 
   Set<String> proposed() {

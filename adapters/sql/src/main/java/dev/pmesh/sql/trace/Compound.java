@@ -5,6 +5,7 @@ import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Binds a MERGE, and a statement with writes inside its WITH clause. */
 record Compound(Queries queries, Tokens tokens) {
@@ -13,16 +14,25 @@ record Compound(Queries queries, Tokens tokens) {
   }
 
   boolean isOne() {
-    return tokens.is(tokens.afterWith(), "merge")
-        || items().stream()
-            .map(item -> body(item).from())
-            .anyMatch(at -> Writes.kindAt(tokens, at) != null || tokens.is(at, "merge"));
+    return tokens.is(tokens.afterWith(), "merge") || innerWrites() > 0;
+  }
+
+  private long innerWrites() {
+    return items().stream().filter(item -> writesAt(body(item).from())).count();
+  }
+
+  private boolean writesAt(int at) {
+    return Writes.kindAt(tokens, at) != null || tokens.is(at, "merge");
   }
 
   /** Gives the names of the result's columns. */
   List<String> bind() {
     if (tokens.is(0, "with", "recursive")) {
       throw UntraceableException.unsupported("WITH RECURSIVE with a write inside it, or a MERGE,");
+    }
+    if (innerWrites() + (writesAt(tokens.afterWith()) ? 1 : 0) > 1
+        || IntStream.range(0, tokens.size()).anyMatch(at -> tokens.is(at, "do", "update"))) {
+      queries.trace.ranges.untie();
     }
     Template template = queries.outline.template();
     Scope scope = Scope.empty().with(new Namespace());

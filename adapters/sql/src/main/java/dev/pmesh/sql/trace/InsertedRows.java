@@ -130,6 +130,12 @@ record InsertedRows(
     if (isPlainSelect(parsed.query()) && parsed.selectListEnd() > 0) {
       // Not through a subquery, where literals would become text before they meet their columns.
       template.append(parsed.selectListEnd() - 1, InsertedRows::printValues);
+      for (int i = 0; i < columns.size(); i++) {
+        Field field = Objects.requireNonNull(queries.lastSelect).field(i);
+        if (field != null && field.input() != null) {
+          values.addSelected(columns.get(i), field.sql());
+        }
+      }
     } else {
       template.append(
           at - 1,

@@ -2,6 +2,7 @@ package dev.pmesh.sql.trace;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
@@ -60,6 +61,7 @@ final class KeyRanges {
 
   private final ListMultimap<TableUse, Scan.Tie> copies = ArrayListMultimap.create();
   private boolean targetRewritten;
+  private boolean untied;
 
   /** From here on the written table's columns hold new values, of which its limits say nothing. */
   void targetRewritten() {
@@ -186,14 +188,26 @@ final class KeyRanges {
       for (int i = 0; i < columns.size(); i++) {
         Origin source = select.origin(i);
         if (source != null) {
-          copies.put(
-              source.use(), new Scan.Tie(source.column().name(), Scan.Tie.WRITTEN, columns.get(i)));
+          copy(source, columns.get(i));
         }
       }
     }
   }
 
+  /** Notes a column that each written row has from a scan's row, as it is. */
+  void copy(Origin source, String column) {
+    copies.put(source.use(), new Scan.Tie(source.column().name(), Scan.Tie.WRITTEN, column));
+  }
+
+  /** For a statement in which a scan's row may go into more rows than its ties tell of. */
+  void untie() {
+    untied = true;
+  }
+
   ListMultimap<TableUse, Scan.Tie> ties() {
+    if (untied) {
+      return ImmutableListMultimap.of();
+    }
     ListMultimap<TableUse, Scan.Tie> ties = ArrayListMultimap.create(copies);
     follows.forEach(
         (leader, own) ->

@@ -113,6 +113,11 @@ final class Select {
     return field == null ? null : field.compared();
   }
 
+  /** Null unless that result column is a plain column. */
+  @Nullable Field field(int index) {
+    return listed.get(index);
+  }
+
   @Nullable SqlNode expression(int index) {
     return values.get(index);
   }

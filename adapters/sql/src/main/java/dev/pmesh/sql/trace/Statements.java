@@ -66,6 +66,7 @@ public final class Statements {
   private @Nullable Supplier<Write> pendingWrite;
   private @Nullable Relation created;
   private boolean extensible;
+  private boolean oneList;
 
   /** How many conditions the WHERE clause joins, if nothing else can drop a row. */
   private int conditions = -1;
@@ -155,6 +156,15 @@ public final class Statements {
           (rewrite, out) -> rewrite.appended().forEach(column -> out.add(", ").add(column)));
     } else {
       trace.groups.settle(parsed, outputs.size(), queries);
+    }
+    oneList =
+        Lineage.body(parsed.query()) instanceof SqlSelect
+            && !outputs.isEmpty()
+            && parsed.selectListEnd() > 0;
+    if (oneList) {
+      template.append(
+          parsed.selectListEnd() - 1,
+          (rewrite, out) -> rewrite.constants().forEach(column -> out.add(", ").add(column)));
     }
     if (extensible
         && trace.locking()
@@ -339,6 +349,7 @@ public final class Statements {
         trace.advisory(),
         tokens.mayReadTheClock(),
         extensible,
+        oneList,
         keyJoined,
         keyJoined && scans.size() == 1 && isLookup(scans.get(0)),
         rewrite -> {

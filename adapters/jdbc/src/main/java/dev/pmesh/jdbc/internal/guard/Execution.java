@@ -25,7 +25,7 @@ record Execution(Session session, Plans plans, boolean permittedRowsOnly) {
     } else if (!plan.isBlind()) {
       session.checkAhead(plans, plan.footprint());
     }
-    return ripples.around(session, plans, parameters, () -> write(plan, parameters));
+    return ripples.around(session, plans, plan, parameters, () -> write(plan, parameters));
   }
 
   private Outcome write(Plan plan, Parameters parameters) throws SQLException {

@@ -65,7 +65,7 @@ final class Plans {
               (sql, plan) -> BYTES_PER_PLAN + BYTES_PER_CHARACTER * Math.min(sql.length(), 1 << 24))
           .build();
 
-  private final Map<Plan, Map<ScreenedForm, Plan>> screened = new MapMaker().weakKeys().makeMap();
+  private final Map<Plan, Map<Form, Plan>> screened = new MapMaker().weakKeys().makeMap();
 
   private final Recent<String, Entry> recent =
       new Recent<>(plans::getIfPresent, (sql, plan) -> sql.length() <= SHORT);
@@ -252,10 +252,14 @@ final class Plans {
     return new Entry(plan, calls);
   }
 
+  /** A way to rewrite a plan. Equal ones give equal plans. */
+  interface Form {
+    Plan of(Plan plan);
+  }
+
   /** A plan in another form, which is kept for as long as that is. */
-  Plan screened(Plan plan, ScreenedForm form) {
-    Map<ScreenedForm, Plan> forms =
-        screened.computeIfAbsent(plan, first -> new ConcurrentHashMap<>());
+  Plan screened(Plan plan, Form form) {
+    Map<Form, Plan> forms = screened.computeIfAbsent(plan, first -> new ConcurrentHashMap<>());
     Plan known = forms.get(form);
     if (known == null) {
       known = form.of(plan);

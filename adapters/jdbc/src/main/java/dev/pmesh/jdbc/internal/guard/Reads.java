@@ -22,6 +22,25 @@ record Reads(
   }
 
   Outcome run() throws SQLException {
+    try {
+      return once();
+    } catch (SQLException e) {
+      if (Stop.of(e) != Stop.INPUT_ROSE || !session.transaction().isAbsent()) {
+        throw e;
+      }
+    }
+    // An erasure came between the query and its probe. The next one waits for a transaction.
+    runner.release();
+    boolean whole = runner.whole;
+    runner.whole = true;
+    try {
+      return session.transaction().atomically(this::once);
+    } finally {
+      runner.whole = whole;
+    }
+  }
+
+  private Outcome once() throws SQLException {
     Lookup lookup = plan.lookup();
     if (lookup != null) {
       return lookUp(lookup);

@@ -6,9 +6,11 @@ import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Effects;
 import dev.pmesh.jdbc.internal.store.Effects.Manner;
 import dev.pmesh.jdbc.internal.store.Effects.Source;
+import dev.pmesh.jdbc.internal.store.Firing;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Sql;
@@ -41,10 +43,11 @@ final class Ripples {
   private final Footprint footprint;
 
   private final List<Ripple> ripples = new ArrayList<>();
+  private final List<Firing> firings;
   private final boolean needsPath;
 
   /** The deciders are places among the footprint's inputs. */
-  private record Ripple(Input whole, Manner manner, List<Integer> deciders) {}
+  private record Ripple(Input whole, Manner manner, List<Integer> deciders, Set<String> assigned) {}
 
   /** Rows that cascades have deleted, with the label that they had. */
   private record Gone(int table, String label, String keys) {
@@ -59,6 +62,7 @@ final class Ripples {
     List<Input> inputs = new ArrayList<>(own.inputs());
     sources.forEach(source -> inputs.add(plans.input(source)));
     footprint = new Footprint(inputs, own.views(), own.relations(), own.check());
+    firings = effects.firings();
     needsPath = effects.needsPath();
     int first = own.inputs().size();
     boolean byKey = goesByKeyAlone(analysis) && effects.early().isEmpty();
@@ -69,7 +73,9 @@ final class Ripples {
               IntStream.range(0, byKey && written.getValue() != Manner.ANY ? 0 : first),
               effects.deciders(table).stream().mapToInt(source -> first + sources.indexOf(source)));
       Input whole = plans.whole(access, table.relation());
-      ripples.add(new Ripple(whole, written.getValue(), deciders.boxed().toList()));
+      ripples.add(
+          new Ripple(
+              whole, written.getValue(), deciders.boxed().toList(), effects.assigned(table)));
     }
   }
 
@@ -94,11 +100,36 @@ final class Ripples {
     return ripples.stream().map(Ripple::whole).toList();
   }
 
-  Outcome around(Session session, Plans plans, Parameters parameters, Work<Outcome> statement)
+  Conveyance conveyance(Policy policy, Plan plan) {
+    return new Conveyance(policy, plan, firings);
+  }
+
+  private List<IndirectMarks.Written> ofMembers(Policy policy) throws SQLException {
+    List<IndirectMarks.Written> tables = new ArrayList<>();
+    for (Ripple ripple : ripples) {
+      Whose whose = footprint.sources(policy).whose().get(ripple.whole.table());
+      if (whose != null) {
+        tables.add(
+            new IndirectMarks.Written(
+                ripple.whole,
+                whose,
+                ripple.manner == Manner.ANY,
+                ripple.assigned.contains(whose.column())));
+      }
+    }
+    return tables;
+  }
+
+  Outcome around(
+      Session session, Plans plans, Plan plan, Parameters parameters, Work<Outcome> statement)
       throws SQLException {
     Runner runner = session.runner();
     Gate gate = session.readers().gate();
-    Label ahead = gate.zone().label().join(read(session, parameters).check(gate.zone()));
+    RowLabels before = probe(session, parameters);
+    Label ahead = gate.zone().label().join(read(session, before).check(gate.zone()));
+    Policy policy = gate.policy();
+    IndirectMarks marks =
+        new IndirectMarks(session, conveyance(policy, plan), ofMembers(policy), parameters, before);
     session.transaction().conflicts().raise(plans, footprint.relations(), ahead);
     session.transaction().conflicts().link(plans, footprint.relations(), false);
     session.database().noteWrite();
@@ -108,14 +139,16 @@ final class Ripples {
             () -> {
               session.transaction().limitIdling();
               String path = session.own().run(ENTER, needsPath).get(0);
-              Outcome outcome = statement.run();
+              Outcome outcome = marks.around(statement);
               List<Gone> gone = new ArrayList<>();
               for (ResultSet rows = Runner.trailing(runner.run(LEAVE, parameters, path));
                   rows.next(); ) {
                 gone.add(new Gone(rows.getInt(1), rows.getString(2), rows.getString(3)));
               }
-              Clearance read = read(session, parameters);
+              RowLabels after = probe(session, parameters);
+              Clearance read = read(session, after);
               var unused = read.check(gate.zone());
+              marks.settle(plans, after);
               for (Ripple ripple : ripples) {
                 int id = ripple.whole.table().id();
                 label(
@@ -129,10 +162,13 @@ final class Ripples {
             });
   }
 
-  /** None of it reaches the service. */
-  private Clearance read(Session session, Parameters parameters) throws SQLException {
+  private RowLabels probe(Session session, Parameters parameters) throws SQLException {
     RowLabels rows = session.transaction().ownWrites(footprint);
-    rows.addList(session.runner().probe(footprint, parameters));
+    return rows.addList(session.runner().probe(footprint, parameters));
+  }
+
+  /** None of it reaches the service. */
+  private Clearance read(Session session, RowLabels rows) {
     return new Clearance(session.readers().nobody(), footprint, rows);
   }
 

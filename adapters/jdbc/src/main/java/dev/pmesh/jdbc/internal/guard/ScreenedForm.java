@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param sifted the scans that leave out the rows with {@link Strangers}' data
  * @param led by scan, those whose leaders leave out the members who have such a row there
  * @param shown by scan, the members that each row names in its last columns
+ * @param vouched the pinned scans for which each row then names a member, unless a row of theirs is
+ *     marked
  * @param exact false if all ways to write a number are admitted alike
  * @param sparing if it marks all rows that it updates but one member's, their column
  */
@@ -28,13 +30,16 @@ record ScreenedForm(
     Map<Integer, Whose> sifted,
     Map<Integer, Led> led,
     Map<Integer, Whose> shown,
+    Map<Integer, Whose> vouched,
     boolean exact,
-    @Nullable Whose sparing) {
+    @Nullable Whose sparing)
+    implements Plans.Form {
 
   /** A scan whose rows matter only beside a sifted scan's rows of the same member. */
   record Led(int leader, Whose whose) {}
 
-  Plan of(Plan plan) {
+  @Override
+  public Plan of(Plan plan) {
     Analysis analysis = plan.analysis().through(rewrite -> new Screened(this, plan, rewrite));
     Footprint old = plan.footprint();
     List<Input> inputs = new ArrayList<>(old.inputs());
@@ -94,6 +99,21 @@ record ScreenedForm(
             }
             columns.add(Sql.of(key + " AS pmesh_member_" + index));
           });
+      return columns;
+    }
+
+    @Override
+    public List<Sql> constants() {
+      List<Sql> columns = new ArrayList<>();
+      form.vouched.forEach(
+          (index, whose) ->
+              columns.add(
+                  Sql.concat(
+                      "CASE WHEN NOT ",
+                      Inheritance.ofPinned(plan, plan.analysis().scans().get(index), whose),
+                      Sql.of(
+                          " THEN (?::int8[])[1] END AS pmesh_member_" + index,
+                          plan.analysis().parameterCount() + 1))));
       return columns;
     }
 

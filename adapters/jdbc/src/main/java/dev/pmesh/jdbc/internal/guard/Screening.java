@@ -55,6 +55,9 @@ final class Screening {
   /** The scans that leave out, or point out, the rows which hold {@link Strangers}' data. */
   private final Map<Integer, Whose> sifted = new TreeMap<>();
 
+  /** Pinned scans, of which the result can only say whether their members have a marked row. */
+  private final Map<Integer, Whose> vouched = new TreeMap<>();
+
   private final Map<Integer, ScreenedForm.Led> led = new TreeMap<>();
 
   /** Members whom the screen has been seen to turn away. */
@@ -94,7 +97,13 @@ final class Screening {
   }
 
   Outcome run(Execution execution) throws SQLException {
-    ErasedRows.block(session.readers().gate(), plan, List.of(parameters));
+    return session
+        .transaction()
+        .erasures()
+        .around(session.readers().gate(), plan, List.of(parameters), () -> runChecked(execution));
+  }
+
+  private Outcome runChecked(Execution execution) throws SQLException {
     sort(execution.permittedRowsOnly());
     if (byRows.isEmpty()) {
       Attribution pinned = Attribution.pinned(policy, plan, List.of(parameters));
@@ -103,7 +112,12 @@ final class Screening {
     }
     if (!screen.isNeeded()) {
       session.attribute(with(Subjects.NOBODY));
-      return attributed(execution.run(form(Map.of(), true), parameters));
+      Parameters all =
+          vouched.isEmpty()
+              ? parameters
+              : parameters.withOwn(
+                  analysis.parameterCount() + 1, new long[] {listed.iterator().next()});
+      return attributed(execution.run(form(Map.of(), true), all));
     }
     // The result outlasts a withdrawal, as each row is checked and adds its members to the zone.
     Subjects all = screen.subjects();
@@ -122,7 +136,8 @@ final class Screening {
 
   private Plan form(Map<Integer, Whose> filtered, boolean exact) {
     Map<Integer, Whose> leftOut = screen.isNeeded() ? sifted : Map.of();
-    return plans.screened(plan, new ScreenedForm(filtered, leftOut, led, shown, exact, null));
+    return plans.screened(
+        plan, new ScreenedForm(filtered, leftOut, led, shown, vouched, exact, null));
   }
 
   private Outcome runScreened(Execution execution) throws SQLException {
@@ -171,6 +186,7 @@ final class Screening {
         continue;
       }
       List<Long> pinned = whose.pinned(scan, parameters);
+      boolean outermost = scan.place() == Scan.Place.OUTERMOST;
       boolean sifts =
           screen.isNeeded()
               ? (query || copies)
@@ -178,7 +194,7 @@ final class Screening {
                   && !scan.target()
                   && (pinned == null || pinned.size() > 1 || !whose.isProbedAlone(scan))
               : query
-                  && scan.place() == Scan.Place.OUTERMOST
+                  && (outermost || (analysis.oneList() && Inheritance.areFew(plan, pinned)))
                   && (pinned == null || !whose.isProbedAlone(scan))
                   && !permittedRowsOnly
                   && !session.runner().streams();
@@ -191,7 +207,9 @@ final class Screening {
       }
       if (sifts && (!screen.isNeeded() || pinned == null || pinned.size() > 1)) {
         byRows.put(scan.index(), whose);
-        if (query && scan.place() != Scan.Place.LOST) {
+        if (!screen.isNeeded() && !outermost) {
+          vouched.put(scan.index(), whose);
+        } else if (query && scan.place() != Scan.Place.LOST) {
           shown.put(scan.index(), whose);
         }
         allPinned &= pinned != null;
@@ -317,7 +335,7 @@ final class Screening {
 
   private Outcome attributed(Outcome outcome) throws SQLException {
     ResultSet rows = rows(outcome);
-    RowMembers members = new RowMembers(rows, shown.size());
+    RowMembers members = new RowMembers(rows, shown.size() + vouched.size());
     Subjects all = Subjects.NOBODY;
     while (!all.equals(Subjects.MIXED) && rows.next()) {
       all = all.join(Whose.subjects(policy, members.ofRow(), Subjects.MIXED));

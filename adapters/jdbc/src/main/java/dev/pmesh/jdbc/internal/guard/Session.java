@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.jdbc.internal.store.Sweeps;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -276,7 +277,6 @@ final class Session {
           transaction.joinSettings(plan);
           if (gate.policy().consent().isUsed()) {
             requireSwept(plan.footprint());
-            ErasedRows.block(gate, plan, entries);
             attribute(Attribution.pinned(gate.policy(), plan, entries));
           }
           runner.unprepared = plan.analysis().readsClock();
@@ -287,7 +287,11 @@ final class Session {
           for (Parameters entry : entries) {
             writes.noteGiven(entry);
           }
-          return Optional.of(new BatchWrite(writes).run(entries));
+          Work<long[]> batch = () -> new BatchWrite(writes).run(entries);
+          return Optional.of(
+              gate.policy().consent().isUsed()
+                  ? transaction.erasures().around(gate, write, entries, batch)
+                  : batch.run());
         });
   }
 

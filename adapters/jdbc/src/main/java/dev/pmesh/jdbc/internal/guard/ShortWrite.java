@@ -64,14 +64,18 @@ final class ShortWrite {
    * Null if the write must run in a transaction. It never waits.
    *
    * @param label one that the high-water label covers. It is checked here, as the write begins
+   * @param earlier the policy under which it was seen to name no erased member, if any
    */
-  static @Nullable ShortWrite begin(Readers readers, Database database, WritePlan plan, Label label)
+  static @Nullable ShortWrite begin(
+      Readers readers, Database database, WritePlan plan, Label label, @Nullable Policy earlier)
       throws SQLException {
     Gate gate = readers.gate();
     Policy policy = gate.policy();
     Ceiling ceiling = plan.shortPlan().ceiling(gate, policy);
     Label inFlight = ceiling.inFlight(label);
-    if (inFlight == null || !plan.whole().suitsOpenSink(policy, label)) {
+    if (inFlight == null
+        || !plan.whole().suitsOpenSink(policy, label)
+        || (earlier != null && !earlier.choices().hasSameErasures(policy.choices()))) {
       return null;
     }
     Transfer transfer = gate.tryBeginUpTo(policy, inFlight, plan.whole().store());

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,10 @@ record Strangers(boolean all, boolean some, long spared) {
     if (whose == null) {
       return NONE;
     }
+    Ripples ripples = plan.ripples();
+    if (ripples != null && ripples.conveyance(policy, plan).shapesWithStrangers(whose)) {
+      return ALL;
+    }
     Write write = plan.write();
     Map<Scan, Whose> own = ofSameMember(policy, plan, whose.column());
     Subjects held = writer.learnt().subjects().join(ofOtherScans(policy, plan, parameters, own));
@@ -61,9 +67,7 @@ record Strangers(boolean all, boolean some, long spared) {
           || (assigns && !write.proposed().contains(whose.column()))) {
         return ALL;
       }
-      boolean meetsOwnRows =
-          write.conflictOnKey() && write.table().primaryKey().contains(whose.column());
-      return plan.updates() && !meetsOwnRows && (held.hasMembers() || !own.isEmpty() || assigns)
+      return meetsAnybody(plan, whose) && (held.hasMembers() || !own.isEmpty() || assigns)
           ? NOT_AS_PROPOSED
           : NONE;
     }
@@ -79,8 +83,75 @@ record Strangers(boolean all, boolean some, long spared) {
         : new Strangers(false, true, only.getAsLong());
   }
 
+  /** Whether an upsert may update a row of another member than it proposes. */
+  private static boolean meetsAnybody(WritePlan plan, Whose whose) {
+    Write write = plan.write();
+    return plan.updates()
+        && !(write.conflictOnKey() && write.table().primaryKey().contains(whose.column()));
+  }
+
+  /** The members of the rows that a write to a table under {@code subjects} changes. */
+  static Subjects ofOwnRows(Policy policy, WritePlan plan, Parameters parameters)
+      throws SQLException {
+    Whose whose = plan.footprint().sources(policy).whose().get(plan.table());
+    if (whose == null || (plan.analysis().kind() == Kind.INSERT && meetsAnybody(plan, whose))) {
+      return Subjects.MIXED;
+    }
+    List<Long> given =
+        plan.analysis().kind() == Kind.INSERT ? whose.inserted(plan.write(), parameters) : null;
+    return Whose.subjects(
+        policy,
+        given != null ? given : pinned(ofSameMember(policy, plan, whose.column()), parameters),
+        Subjects.MIXED);
+  }
+
+  /** The others whose data the write itself may put into those rows, apart from its zone's. */
+  static Subjects intoOwnRows(Policy policy, WritePlan plan, Parameters parameters)
+      throws SQLException {
+    Whose whose = plan.footprint().sources(policy).whose().get(plan.table());
+    if (whose == null) {
+      return ofOtherScans(policy, plan, parameters, Map.of());
+    }
+    Map<Scan, Whose> own = ofSameMember(policy, plan, whose.column());
+    Subjects held = ofOtherScans(policy, plan, parameters, own);
+    Ripples ripples = plan.ripples();
+    if (ripples != null && ripples.conveyance(policy, plan).shapesWithStrangers(whose)) {
+      return Subjects.MIXED;
+    } else if (plan.analysis().kind() == Kind.INSERT) {
+      boolean moves = assigns(plan, whose) && !plan.write().proposed().contains(whose.column());
+      return moves || (meetsAnybody(plan, whose) && (assigns(plan, whose) || !own.isEmpty()))
+          ? Subjects.MIXED
+          : held;
+    }
+    return assigns(plan, whose)
+        ? held.join(ofOwnRows(policy, plan, parameters))
+            .join(Whose.subjects(policy, whose.inserted(plan.write(), parameters), Subjects.MIXED))
+        : held;
+  }
+
+  /** The same for a MERGE or writes inside WITH, of whose scans some feed those. */
+  static Subjects intoRows(Policy policy, Plan plan, Parameters parameters, Predicate<Scan> feeds)
+      throws SQLException {
+    // Its scans have ties only if it writes one table.
+    Map<Scan, Whose> own = Map.of();
+    for (var each : plan.footprint().sources(policy).whose().entrySet()) {
+      if (plan.analysis().changes().stream()
+          .allMatch(it -> it.table().equals(each.getKey().relation()))) {
+        own = ofSameMember(policy, plan, each.getValue().column());
+      }
+    }
+    Subjects all = Subjects.NOBODY;
+    for (Scan scan : plan.analysis().scans()) {
+      Whose whose = whose(policy, plan, scan);
+      if (whose != null && feeds.test(scan) && (scan.target() || !own.containsKey(scan))) {
+        all = all.join(Whose.subjects(policy, whose.pinned(scan, parameters), Subjects.MIXED));
+      }
+    }
+    return all;
+  }
+
   /** Whether a SET clause names the member's column. */
-  private static boolean assigns(WritePlan plan, Whose whose) {
+  static boolean assigns(WritePlan plan, Whose whose) {
     return plan.analysis().changes().stream()
         .anyMatch(
             change -> change.kind() == Kind.UPDATE && change.columns().contains(whose.column()));
@@ -100,11 +171,15 @@ record Strangers(boolean all, boolean some, long spared) {
     Subjects held =
         gate.zone().learnt().subjects().join(ofOtherScans(policy, plan, parameters, own));
     return (held.hasMembers() && !areAll(pinned(own, parameters), held.only()))
-        || areAmong(policy, plan, rows, read);
+        || areAmong(policy, plan, rows, read, Set.of());
   }
 
-  /** Whether the rows that a write reads have data that no column of theirs speaks for. */
-  static boolean areAmong(Policy policy, Plan plan, RowLabels rows, Attribution read)
+  /**
+   * Whether the rows that a write reads have data that no column of theirs speaks for, apart from
+   * some scans'.
+   */
+  static boolean areAmong(
+      Policy policy, Plan plan, RowLabels rows, Attribution read, Set<Integer> seenTo)
       throws SQLException {
     Footprint.Sources sources = plan.footprint().sources(policy);
     if (plan instanceof WritePlan write
@@ -115,15 +190,17 @@ record Strangers(boolean all, boolean some, long spared) {
       int i = scan.index();
       Subjects stored = sources.fixed().get(i).join(rows.get(i).label()).subjects();
       if (!scan.target()
+          && !seenTo.contains(i)
           && sources.kept(plan.footprint().inputs().get(i).table(), read, stored).hasMembers()) {
         return true;
       }
     }
-    return false;
+    Ripples ripples = plan.ripples();
+    return ripples != null && ripples.conveyance(policy, plan).shapesWithUnnamed(rows);
   }
 
   /** The scans of which a written row has only its own member's rows. */
-  private static Map<Scan, Whose> ofSameMember(Policy policy, Plan plan, String column)
+  static Map<Scan, Whose> ofSameMember(Policy policy, Plan plan, String column)
       throws SQLException {
     Map<Scan, Whose> same = new HashMap<>();
     Map<Integer, String> leaders = new HashMap<>(Map.of(Scan.Tie.WRITTEN, column));
@@ -160,7 +237,7 @@ record Strangers(boolean all, boolean some, long spared) {
     return all;
   }
 
-  private static @Nullable Whose whose(Policy policy, Plan plan, Scan scan) throws SQLException {
+  static @Nullable Whose whose(Policy policy, Plan plan, Scan scan) throws SQLException {
     Footprint footprint = plan.footprint();
     return footprint.sources(policy).whose().get(footprint.inputs().get(scan.index()).table());
   }
@@ -192,7 +269,8 @@ record Strangers(boolean all, boolean some, long spared) {
   static WritePlan sparing(Policy policy, Plans plans, WritePlan plan) throws SQLException {
     Whose whose = plan.footprint().sources(policy).whose().get(plan.table());
     return (WritePlan)
-        plans.screened(plan, new ScreenedForm(Map.of(), Map.of(), Map.of(), Map.of(), true, whose));
+        plans.screened(
+            plan, new ScreenedForm(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), true, whose));
   }
 
   /** With the parameter that this form adds. */
@@ -209,9 +287,6 @@ record Strangers(boolean all, boolean some, long spared) {
     String id = plan.write().alias() + "." + Sql.quote(whose.column());
     // A row with no member may be given one.
     String ownerless = assigns(plan, whose) ? id + " IS NULL" : "false";
-    String marked =
-        "CASE WHEN %s THEN '%s' ELSE pmesh.fail('%s') END"
-            .formatted(mayHaveAny(plan.table()), StoredLabel.STRANGERS, FIRST_MET);
     return new Assignment(
         label.column(),
         Sql.concat(
@@ -221,9 +296,21 @@ record Strangers(boolean all, boolean some, long spared) {
                 : Sql.of(whose.key(id, true) + " = ANY (?::int8[])", ownParameter(plan)),
             ", " + ownerless + ") THEN ",
             label.value(),
-            " ELSE pmesh.joined(",
-            label.value(),
-            ", " + marked + ") END"));
+            " ELSE ",
+            withMark(plan.table(), label.value()),
+            " END"));
+  }
+
+  /**
+   * An expression for a label with the mark. It fails while the table's high-water label lacks
+   * that.
+   */
+  static Sql withMark(Table table, Sql label) {
+    return Sql.concat(
+        "pmesh.joined(",
+        label,
+        ", CASE WHEN %s THEN '%s' ELSE pmesh.fail('%s') END)"
+            .formatted(mayHaveAny(table), StoredLabel.STRANGERS, FIRST_MET));
   }
 
   /** A subquery for the members who have a marked row in a table. It reads none if none has. */
@@ -237,7 +324,7 @@ record Strangers(boolean all, boolean some, long spared) {
             mayHaveAny(table));
   }
 
-  private static String mayHaveAny(Table table) {
+  static String mayHaveAny(Table table) {
     return "(SELECT pmesh.covers(high_water, '%s') FROM pmesh.tables WHERE id = %d)"
         .formatted(StoredLabel.STRANGERS, table.id());
   }

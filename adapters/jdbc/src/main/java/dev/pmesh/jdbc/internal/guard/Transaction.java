@@ -53,6 +53,7 @@ final class Transaction {
   private final Conflicts conflicts;
   private final Decision decision;
   private final Holdings holdings = new Holdings();
+  private final LateErasures erasures = new LateErasures();
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
   private final Ending ending;
@@ -90,6 +91,10 @@ final class Transaction {
 
   Decision decision() {
     return decision;
+  }
+
+  LateErasures erasures() {
+    return erasures;
   }
 
   Holdings holdings() {
@@ -324,7 +329,13 @@ final class Transaction {
    * in the caller's, which then fails as it would on any error.
    */
   <T> T atomically(Work<T> work) throws SQLException {
-    return atomically(work, () -> commit("COMMIT"));
+    return atomically(
+        () -> {
+          T result = work.run();
+          erasures.checkAgain();
+          return result;
+        },
+        () -> commit("COMMIT"));
   }
 
   <T> T atomically(Work<T> work, Work<?> commit) throws SQLException {

@@ -81,7 +81,7 @@ public final class Trip {
           GivenValues.attributed(
               readers, written.table(), written.givenSources(policy, parameters));
       Label sent = zone.label();
-      ShortWrite write = begin(readers, database, written, sent);
+      ShortWrite write = begin(readers, database, written, sent, policy);
       return write == null
           ? null
           : new Trip(
@@ -102,7 +102,8 @@ public final class Trip {
 
   /** Null wherever {@link Writes} would wait, or turn the write down. */
   private static @Nullable ShortWrite begin(
-      Readers readers, Database database, WritePlan plan, Label sent) throws SQLException {
+      Readers readers, Database database, WritePlan plan, Label sent, Policy checked)
+      throws SQLException {
     Label label = plan.labelFrom(readers.gate().policy(), sent);
     if (!plan.shortPlan().isPossible()
         || !plan.table().highWater().covers(label.anonymous())
@@ -110,7 +111,7 @@ public final class Trip {
         || !database.tryNoteWrite()) {
       return null;
     }
-    return ShortWrite.begin(readers, database, plan, label);
+    return ShortWrite.begin(readers, database, plan, label, checked);
   }
 
   /** One of a few objects, however often a statement runs. */

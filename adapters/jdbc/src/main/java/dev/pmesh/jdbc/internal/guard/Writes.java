@@ -25,15 +25,24 @@ import org.jspecify.annotations.Nullable;
  * Runs writes, so that one that is blocked, or whose result is, changes nothing. All checks come
  * before the commit: in the statement if it is a {@link ShortWrite}, and else in a transaction.
  */
-record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
+record Writes(Session session, Runner runner, Plans plans, WritePlan plan, Set<Integer> inherited) {
+  /** Its plan passes no marks on by {@link Inheritance}. */
+  Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
+    this(session, runner, plans, plan, Set.of());
+  }
+
   Outcome run(Parameters parameters) throws SQLException {
     Strangers strangers = strangers(parameters);
     if (!strangers.some()) {
       return run(parameters, strangers.all());
     }
+    return new Writes(session, runner, plans, Strangers.sparing(gate().policy(), plans, plan))
+        .runMarkingSome(strangers.added(plan, parameters));
+  }
+
+  private Outcome runMarkingSome(Parameters parameters) throws SQLException {
     try {
-      return new Writes(session, runner, plans, Strangers.sparing(gate().policy(), plans, plan))
-          .run(strangers.added(plan, parameters), false);
+      return run(parameters, false);
     } catch (SQLException e) {
       if (!Strangers.FIRST_MET.equals(e.getSQLState())) {
         throw e;
@@ -48,7 +57,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   }
 
   private boolean haveStrangers(RowLabels inputs) throws SQLException {
-    return Strangers.areAmong(gate().policy(), plan, inputs, session.readers().attribution());
+    return Strangers.areAmong(
+        gate().policy(), plan, inputs, session.readers().attribution(), inherited);
   }
 
   private Label marked(Label prepared) throws SQLException {
@@ -61,6 +71,15 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     noteGiven(parameters);
     Transaction transaction = session.transaction();
     RowLabels before = plan.isRowLocal() ? null : probe(parameters);
+    if (!ofStrangers && before != null && inherited.isEmpty() && haveStrangers(before)) {
+      Inheritance form = Inheritance.of(gate().policy(), plan, parameters);
+      Writes passing = new Writes(session, runner, plans, plan, form.scans().keySet());
+      if (!passing.haveStrangers(before)) {
+        return new Writes(
+                session, runner, plans, (WritePlan) plans.screened(plan, form), passing.inherited)
+            .runMarkingSome(parameters);
+      }
+    }
     Label prepared = before == null ? prepareRowLocal() : prepareCopy(before);
     Label label =
         ofStrangers || (before != null && haveStrangers(before)) ? marked(prepared) : prepared;
@@ -103,7 +122,13 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   @Nullable Outcome atOnce(Sql sql, Parameters parameters, Label label, UnaryOperator<Object[]> own)
       throws SQLException {
     session.serverClock();
-    ShortWrite write = ShortWrite.begin(session.readers(), session.database(), plan, label);
+    ShortWrite write =
+        ShortWrite.begin(
+            session.readers(),
+            session.database(),
+            plan,
+            label,
+            session.transaction().erasures().checkedUnder());
     if (write == null) {
       return null;
     }

@@ -83,6 +83,8 @@ public final class Effects {
   private final Set<Source> all = new LinkedHashSet<>();
   private final Set<Table> views = new LinkedHashSet<>();
   private final Set<Call> calls = new LinkedHashSet<>();
+  private final Set<Firing> firings = new LinkedHashSet<>();
+  private final SetMultimap<Table, String> assigned = LinkedHashMultimap.create();
   private boolean needsPath;
   private boolean pastRowSecurity;
   private boolean confined = true;
@@ -147,6 +149,15 @@ public final class Effects {
     return calls;
   }
 
+  public List<Firing> firings() {
+    return List.copyOf(firings);
+  }
+
+  /** The columns that may be set in those of a table's rows that the statement does not label. */
+  public Set<String> assigned(Table table) {
+    return Set.copyOf(assigned.get(table));
+  }
+
   public boolean runsTriggers() {
     return !routines.isEmpty();
   }
@@ -190,6 +201,9 @@ public final class Effects {
     note(table, manner, causes);
     if (losesLabels) {
       note(table, manner, List.of(source(table, Set.of(), true)));
+    }
+    if (kind == Kind.UPDATE) {
+      assigned.putAll(table, withDerived(table, columns));
     }
     calls.addAll(table.calls());
     happen(new Event(table, kind, columns, false));
@@ -265,7 +279,12 @@ public final class Effects {
     for (String name : trigger.transitions()) {
       columns.addAll(routine.columnsOf(name, table.relation()));
     }
-    List<Source> read = reads(routine);
+    List<Firing.Touch> touches = new ArrayList<>();
+    List<Source> read = reads(routine, table, touches);
+    Set<String> sets = trigger.precedesRow() ? routine.set(table.relation()) : Set.of();
+    if (!event.own && event.kind == Kind.UPDATE) {
+      assigned.putAll(table, sets);
+    }
     if (routine.namesOwnObjects || !read.isEmpty() || !routine.writes.isEmpty()) {
       usePath();
     }
@@ -295,8 +314,11 @@ public final class Effects {
           throw trigger.refusal(table, "name the columns of its insert into " + target.name());
         }
         write(target, write.kind(), write.columns(), Manner.ANY, read);
+        touches.addAll(routine.touches(target, table.relation()));
       }
     }
+    boolean readsRows = !columns.isEmpty() || !trigger.transitions().isEmpty();
+    firings.add(new Firing(table, event.own, readsRows, sets, List.copyOf(touches)));
     return routine;
   }
 
@@ -316,18 +338,22 @@ public final class Effects {
     needsPath = true;
   }
 
-  private List<Source> reads(Routine routine) throws SQLException {
+  private List<Source> reads(Routine routine, Table own, List<Firing.Touch> touches)
+      throws SQLException {
     List<Source> read = new ArrayList<>();
     for (List<String> name : named(routine.relations)) {
       Table table = table(name.get(0), name.get(1));
       Relation relation = table.relation();
       if (relation.definition() == null) {
         read.add(source(table, routine.columnsOf(relation.name(), relation), true));
+        touches.addAll(routine.touches(table, own.relation()));
         continue;
       }
       Analysis query = analyzer.analyze("SELECT FROM " + relation.sqlName());
       for (Scan scan : query.scans()) {
-        read.add(source(table(scan.table().schema(), scan.table().name()), scan.columns(), true));
+        Table behind = table(scan.table().schema(), scan.table().name());
+        read.add(source(behind, scan.columns(), true));
+        touches.add(new Firing.Touch(behind, false, Set.of()));
       }
       for (Relation view : query.views()) {
         views.add(table(view.schema(), view.name()));

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a trigger's function, with all that it calls, may do to rows. It goes by words alone. In
@@ -60,6 +61,7 @@ final class Routine {
   private final Set<String> fieldsRead = new HashSet<>();
   private final Set<String> fieldsSet = new HashSet<>();
   private final Set<String> results = new HashSet<>();
+  private @Nullable FunctionBody ownBody;
   private boolean catches;
   private boolean locks;
   private boolean skipsLocked;
@@ -83,6 +85,24 @@ final class Routine {
       }
     }
     bodies.add(body);
+    ownBody = own ? body : ownBody;
+  }
+
+  /** Where it names one table, as a trigger of another. */
+  List<Firing.Touch> touches(Table named, Relation own) {
+    Set<String> assigned = set(own);
+    // A field that it assigns no longer says whose the row is.
+    List<String> fields =
+        own.columnNames().stream().map(name -> assigned.contains(name) ? "" : name).toList();
+    List<Firing.Touch> all = new ArrayList<>();
+    for (FunctionBody body : bodies) {
+      for (Tokens statement : body.statements) {
+        all.addAll(
+            new Mentions(statement, body.items, body.equals(ownBody) ? fields : List.of(), named)
+                .touches());
+      }
+    }
+    return all;
   }
 
   /** How it could go on after a conflict, whose label only an error carries. */
@@ -261,7 +281,7 @@ final class Routine {
     return BEFORE_TARGETS.contains(tokens.get(first - 1).text());
   }
 
-  private static boolean isRow(Tokens tokens, int at) {
+  static boolean isRow(Tokens tokens, int at) {
     return tokens.get(at).isName() && Set.of("new", "old").contains(tokens.get(at).text());
   }
 

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.collect.ImmutableMap;
+import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,6 +27,13 @@ public final class Sweeps {
       "SELECT set_config('synchronous_commit', 'local', true), pmesh.add_erased(?, ?)";
   private static final String WATCHED =
       "SELECT id FROM pmesh.tables WHERE id = ? AND member_column = ?";
+  private static final String SUSPICIONS =
+      "SELECT concat(id), concat(member) FROM pmesh.suspicions() WHERE tbl = ? LIMIT ?";
+
+  private static final String WELCOME =
+      "SELECT set_config('synchronous_commit', 'local', true), pmesh.welcome(?, ?::text[]::uuid[], ?, ?)"
+          + " WHERE NOT current_setting('transaction_read_only')::boolean";
+
   private static final int KEYS_AT_ONCE = 10_000;
 
   private Sweeps() {}
@@ -69,7 +77,7 @@ public final class Sweeps {
     Map<Integer, String> owed = marks(access, "pmesh.unswept()");
     if (inForce.get().choices().hasErasures()) {
       for (Table table : columns.keySet()) {
-        if (owed.containsKey(table.id())) {
+        if (owed.containsKey(table.id()) && !welcomes(access, table, inForce)) {
           throw new SQLException(
               table.name()
                   + " was restored or loaded, and may have erased members' rows: have an admin run 'pmesh consent erase --again'",
@@ -81,6 +89,33 @@ public final class Sweeps {
       access.run(NOTE, owed.values().toArray(String[]::new), false);
     }
     watched.forEach(Table::noteSwept);
+  }
+
+  /** Whether only rows of members who have granted since their erasure have come into a table. */
+  private static boolean welcomes(Access access, Table table, Supplier<Policy> inForce)
+      throws SQLException {
+    List<Map.Entry<String, String>> found =
+        access.list(
+            SUSPICIONS,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            table.id(),
+            KEYS_AT_ONCE);
+    Policy policy = inForce.get();
+    List<String> ids = found.stream().map(Map.Entry::getValue).toList();
+    if (found.size() == KEYS_AT_ONCE
+        || ids.stream().anyMatch(id -> id.isEmpty() || policy.choices().isErased(id))) {
+      return false;
+    }
+    access.run(
+        WELCOME,
+        table.id(),
+        found.stream().map(Map.Entry::getKey).toArray(String[]::new),
+        ids.stream()
+            .mapToLong(Members::key)
+            .filter(key -> !policy.choices().isErased(key))
+            .toArray(),
+        policy.edition());
+    return true;
   }
 
   /** Has the database look up each row that comes past the guard. False if it cannot begin now. */
