@@ -169,6 +169,14 @@ class IndirectCopiesTest extends OnDatabase {
   }
 
   @Test
+  void aRequestsOwnValuesPassThroughATableWithNoEntry() throws SQLException {
+    site.mesh.apply(POLICY.replace("t_posts: author, ", ""));
+    trigger("AFTER UPDATE", "INSERT INTO notes VALUES (NEW.author, NEW.body)");
+    site.write("UPDATE t_posts SET reader = 3 WHERE id = 20", "clicks");
+    assertHisNoteIsHis();
+  }
+
+  @Test
   void aRowThatACascadeHasFreedKeepsHerData() throws SQLException {
     site.create(
         "ALTER TABLE t_posts ADD FOREIGN KEY (author) REFERENCES members ON DELETE SET NULL");

@@ -67,17 +67,27 @@ record Conveyance(Policy policy, Plan plan, List<Firing> firings) {
 
   /** The same for all rows whose values may go into others. */
   boolean hasUnnamed(RowLabels rows) throws SQLException {
+    return hasUnnamed(plan.reach(), rows, goesIntoOthers());
+  }
+
+  /** The same after the statement, whose own values may have given other tables a category. */
+  boolean hasGainedUnnamed(RowLabels rows) throws SQLException {
+    Set<Table> raised = new HashSet<>();
+    plan.written().forEach(written -> raised.add(written.table()));
+    raised.removeAll(whose().keySet());
+    return hasUnnamed(plan.reach(), rows, goesIntoOthers().and(i -> !raised.contains(table(i))));
+  }
+
+  private Predicate<Integer> goesIntoOthers() {
     List<Firing> conveying = conveying();
     Set<Table> read = read(conveying);
+    read.addAll(conveying.isEmpty() ? Set.of() : read(shaping()));
     conveying.stream().filter(it -> !it.own()).forEach(it -> read.add(it.table()));
     List<Scan> scans = plan.analysis().scans();
-    return hasUnnamed(
-        plan.reach(),
-        rows,
-        i ->
-            i >= scans.size()
-                ? read.contains(table(i))
-                : plan instanceof WritePlan ? !conveying.isEmpty() : feeds(scans.get(i)));
+    return i ->
+        i >= scans.size()
+            ? read.contains(table(i))
+            : plan instanceof WritePlan ? !conveying.isEmpty() : feeds(scans.get(i));
   }
 
   private boolean hasUnnamed(Footprint footprint, RowLabels rows, Predicate<Integer> counts)

@@ -93,7 +93,10 @@ final class IndirectMarks {
   void settle(Plans plans, RowLabels after) throws SQLException {
     // Once it has marked a row, the marks among its inputs may be its own.
     boolean sparedAll = !held.hasMembers() || marked.equals(List.of(SPARED));
-    if (anyFilled && sparedAll && !held.equals(Subjects.MIXED) && conveyance.hasUnnamed(after)) {
+    if (anyFilled
+        && sparedAll
+        && !held.equals(Subjects.MIXED)
+        && conveyance.hasGainedUnnamed(after)) {
       throw Stop.INPUT_ROSE.exception();
     }
     for (Written table : tables) {
