@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,7 +101,9 @@ class ErasuresMeanwhileTest extends OnDatabase {
             throw new IllegalStateException(e);
           }
         });
-    Site.Answer answer = site.ask("app", "SELECT id FROM notes WHERE id IN (1, 2)");
+    // With so many keys, the probe takes a round trip of its own.
+    long[] keys = LongStream.range(0, 10_000).toArray();
+    Site.Answer answer = site.ask("app", "SELECT id FROM notes WHERE id = ANY (?)", (Object) keys);
     assertThat(answer.rows()).containsExactly("1");
     assertThat(answer.label()).containsExactly("clicks");
     assertThat(removals).hasPositiveValue();
