@@ -18,3 +18,5 @@ Node 0 then shut down in good order, and left `.kafka_cleanshutdown`, before the
 | The shell that reloads PostgreSQL's certificates | It went on for as long as anything had the server's id, and sent it `SIGHUP`, on which a JVM shuts down. | It holds the server's folder in `/proc`. |
 
 **Tests.** `ChildTest.aNodeThatHasEndedTakesNoChildOfTheProcessThatGotItsNumber` and `TopologyTest.aListOfProcessesOfFormatOneOpens` stand in for a reused id. The third has none.
+
+**Since.** `BrokerFailoverTest` passed in two more runs at a load of about 100. The senders of signals were not recorded.

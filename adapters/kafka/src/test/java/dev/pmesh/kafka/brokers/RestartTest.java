@@ -87,7 +87,7 @@ class RestartTest extends RecoveryScenario {
         try {
           own.add(Files.readSymbolicLink(file).toString());
         } catch (NoSuchFileException closedMeanwhile) {
-          continue;
+          // It is no longer one of its sockets.
         }
       }
     }
