@@ -2,15 +2,25 @@
 
 **Found by** the developers, and listed as a limit.
 
-**How it shows.** Two text ids with one key of 63 bits share their choices, so his grant lifts her withdrawal. Among 60 million, the chance that any two do is 1 in 5,000.
-One hashed key in 64 is also that of a padded number of up to 15 digits, which matters only where members pick such ids beside texts.
+**How it showed.** Two text ids with one key of 63 bits shared their choices. His grant lifted her withdrawal, and `erase --again` after her erasure deleted his rows. Among 60 million, the chance that any two ids do is 1 in 5,000.
+One hashed key in 64 is also that of a padded number of up to 15 digits, which is how the tests get such a pair.
 
-**Why it is open.** None of these was built.
+**Cause.** A choice held only the key.
+
+**Fix.** Each choice under such an id also has a *check*: the next 63 bits of its hash. The roots keep the checks of all who have chosen, and so see when a second id chooses under a key.
+From then on no grant under that key counts, nor do the earlier ones. Audit records have the check, so a resume finds the same. Enforcers get the checks of erased members only, and a sweep or a topic goes by those.
 
 | Option | Outcome |
 | --- | --- |
-| The roots keep a second hash for each key that has chosen, and refuse another id's grant | It closes `opt_out`. Under `opt_in` his grant still admits her, whose id the roots never see. Released choices have no second hash, and the audit's records would need one |
-| Keys of 128 bits | The only whole fix. It changes labels, choices, the audit's index, the protocol and the scans' filter, which searches an array of `int8`. Released choices cannot be widened, as their ids are not kept, so both widths would stay |
-| Move padded keys away from hashed ones | Integers and hashes take all 64 bits between them |
+| **Checks at the roots** | No request pays for it, and no enforcer needs an upgrade to obey |
+| Keep each id's choices apart, and admit a key if all its ids do | More exact for two members in one deployment of 5,000, at a second way of storing choices |
+| Checks at each enforcer | It doubles their memory, and does not help: a label made before his grant names only the key |
+| Keys of 128 bits | The only whole fix. It changes labels, choices, the audit's index, the protocol and the scans' filter, which searches an array of `int8`. Released choices cannot be widened, as their ids are not kept |
 
-**Test.** `ConsentOpenBugsTest.twoIdsNeverShareTheirChoices`, expected to fail.
+Only the first was built.
+
+**Cost.** 16 bytes at the roots for each member with such an id who has chosen. Two members who share a key can grant nothing.
+
+**What is left.** Under `opt_in`, his grant admits her for as long as she has never chosen, since the roots never see her id. And a refusal that an earlier release stored has no check, so any id with its key lifts it.
+
+**Test.** `SharedKeysTest`. The rest is `ConsentOpenBugsTest.aGrantAdmitsNoOtherIdThatHasNeverChosen`, expected to fail.

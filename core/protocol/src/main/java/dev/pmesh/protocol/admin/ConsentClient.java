@@ -119,8 +119,8 @@ public final class ConsentClient {
     if (edition.getDoubted() > 0 || (edition.getOvertaken() > 0 && !outset.isExact())) {
       throw Status.ABORTED
           .withDescription(
-              "a grant had no effect, since the member may have withdrawn after it began;"
-                  + " repeat it only if it is still her last word")
+              "a grant had no effect, since the member may have withdrawn after it began,"
+                  + " or another id with her key has chosen; repeat it only if it is still her last word")
           .asRuntimeException();
     }
     return edition;
@@ -153,7 +153,7 @@ public final class ConsentClient {
                 "a grant cannot follow its member's erasure in one list; make two changes")
             .asRuntimeException();
       }
-      last.put(List.of(choice.member(), choice.purpose()), choice);
+      last.put(List.of(choice.member(), choice.check(), choice.purpose()), choice);
     }
     return last.values().stream()
         .filter(choice -> !(isGrant(choice) && erased.contains(choice.member())))

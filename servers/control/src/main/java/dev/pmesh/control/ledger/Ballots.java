@@ -2,9 +2,11 @@ package dev.pmesh.control.ledger;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Claims;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.StampedChoices;
@@ -19,6 +21,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The members' choices, and the edition that they make with the policy. */
 final class Ballots {
@@ -45,11 +49,13 @@ final class Ballots {
   private boolean maybeLost;
   private long horizonAtLoss = Long.MAX_VALUE;
   private Choices choices;
+  private Claims claims;
   private Policy inForce;
 
   Ballots(ConsentState state, Policy policy) {
     choices = Choices.NONE.applyDelta(state.getChoices().asReadOnlyByteBuffer());
     inForce = policy.inForce(Math.max(state.getEdition(), policy.version()), choices);
+    claims = Claims.decode(state.getClaims().asReadOnlyByteBuffer());
     maybeLost = state.getMaybeLost();
     if (state.hasHorizonAtLoss()) {
       horizonAtLoss = state.getHorizonAtLoss();
@@ -149,10 +155,13 @@ final class Ballots {
     Outcome.Builder outcome = Outcome.newBuilder();
     List<Choice> steps = new ArrayList<>();
     List<Integer> granted = new ArrayList<>();
+    claims = claims.with(Lists.transform(batch, StampedChoices::plain));
     for (int i = 0; i < batch.size(); i++) {
       StampedChoice choice = batch.get(i);
       if (StampedChoices.isGrant(choice)) {
-        if (mayBeReversed(choice) || precedesOldErasure(choice)) {
+        if (claims.isShared(choice.getMember())
+            || mayBeReversed(choice)
+            || precedesOldErasure(choice)) {
           outcome.addDoubted(i);
           continue;
         }
@@ -166,7 +175,14 @@ final class Ballots {
           .sorted(StampedChoices.ORDER)
           .forEach(other -> steps.add(StampedChoices.plain(other)));
     }
-    choices = choices.with(steps);
+    // No label tells two ids with one key apart, so neither's grant may count.
+    Set<Long> shared =
+        batch.stream()
+            .map(StampedChoice::getMember)
+            .filter(claims::isShared)
+            .collect(Collectors.toSet());
+    steps.removeIf(step -> step.action() == Choice.Action.GRANT && shared.contains(step.member()));
+    choices = choices.with(steps).withoutGrants(shared);
     granted.stream().filter(i -> meetsRefusal(batch.get(i))).forEach(outcome::addOvertaken);
     return outcome;
   }
@@ -208,6 +224,7 @@ final class Ballots {
           .getConsentBuilder()
           .setEdition(inForce.edition())
           .setChoices(UnsafeByteOperations.unsafeWrap(choices.deltaFrom(Choices.NONE)))
+          .setClaims(UnsafeByteOperations.unsafeWrap(claims.encode()))
           .addAllRecent(grants.oldestFirst)
           .addAllRecent(refusals.oldestFirst)
           .setHorizon(grants.horizon)

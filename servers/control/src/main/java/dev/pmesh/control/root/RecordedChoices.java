@@ -80,7 +80,10 @@ final class RecordedChoices {
   }
 
   private static boolean lifts(StampedChoice grant, StampedChoice refusal) {
-    return isErasure(refusal) || refusal.getPurpose().equals(grant.getPurpose());
+    return (isErasure(refusal) || refusal.getPurpose().equals(grant.getPurpose()))
+        && (grant.getCheck() == refusal.getCheck()
+            || grant.getCheck() == 0
+            || refusal.getCheck() == 0);
   }
 
   private static boolean stands(StampedChoice refusal, Choices choices) {

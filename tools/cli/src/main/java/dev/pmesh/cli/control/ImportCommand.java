@@ -3,6 +3,7 @@ package dev.pmesh.cli.control;
 import dev.pmesh.cli.Invocation;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Claims;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.ConsentClient;
@@ -54,6 +55,7 @@ public final class ImportCommand extends AdminCommand {
   @Mixin private MemberIds ids;
 
   private Choices lastWords = Choices.NONE;
+  private Claims claims = Claims.NONE;
   private long total;
   private long done;
   private long leftOut;
@@ -84,7 +86,7 @@ public final class ImportCommand extends AdminCommand {
     Position position = consent.position(began);
     Policy policy = consent.inForce();
     ChoicesFile choices = new ChoicesFile(file, separator, policy, ids);
-    total = inBatches(choices, all -> true, some -> lastWords = lastWords.with(some));
+    total = inBatches(choices, all -> true, this::note);
     var unfinished = new UnfinishedImport(admin.patientRegistry(), file);
     Outset outset = Outset.at(unfinished.begin(position));
     // These go first, while the roots still remember who has withdrawn since.
@@ -149,7 +151,14 @@ public final class ImportCommand extends AdminCommand {
     done += rows.size();
   }
 
+  private void note(List<Choice> rows) {
+    lastWords = lastWords.with(rows);
+    claims = claims.with(rows);
+  }
+
+  /** Where two ids have one key, the roots get all that they say. */
   private boolean isLastWord(Choice choice) {
-    return StampedChoices.isRefused(lastWords, choice) != (choice.action() == Choice.Action.GRANT);
+    return claims.isShared(choice.member())
+        || StampedChoices.isRefused(lastWords, choice) != (choice.action() == Choice.Action.GRANT);
   }
 }

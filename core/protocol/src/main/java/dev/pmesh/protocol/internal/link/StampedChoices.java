@@ -24,7 +24,7 @@ public final class StampedChoices {
 
   public static final String MEMBER = "member:";
 
-  /** The stamp, and in hexadecimal the lineage within which it counts. */
+  /** The stamp, and in hexadecimal the lineage within which it counts and the id's check. */
   private static final Splitter REFERENCE = Splitter.on('@');
 
   private StampedChoices() {}
@@ -35,6 +35,7 @@ public final class StampedChoices {
         .setAction(StampedChoice.Action.valueOf(choice.action().name()))
         .setPurpose(choice.purpose())
         .setStamp(stamp)
+        .setCheck(choice.check())
         .build();
   }
 
@@ -46,6 +47,7 @@ public final class StampedChoices {
         .setAction(StampedChoice.Action.valueOf(words[0].toUpperCase(Locale.ROOT)))
         .setPurpose(words.length > 1 ? words[1] : "")
         .setStamp(Long.parseLong(REFERENCE.splitToList(event.reference()).get(0)))
+        .setCheck(hexadecimal(event, 2).orElse(0L))
         .build();
   }
 
@@ -56,14 +58,18 @@ public final class StampedChoices {
    */
   public static Choice plain(StampedChoice stamped) {
     var action = Choice.Action.valueOf(stamped.getAction().name());
-    return new Choice(stamped.getMember(), action, stamped.getPurpose());
+    return new Choice(stamped.getMember(), action, stamped.getPurpose(), stamped.getCheck());
   }
 
   /** The control plane that recorded a choice. Records of earlier releases do not say. */
   public static Optional<Long> lineage(AuditEvent event) {
+    return hexadecimal(event, 1);
+  }
+
+  private static Optional<Long> hexadecimal(AuditEvent event, int position) {
     return REFERENCE
         .splitToStream(event.reference())
-        .skip(1)
+        .skip(position)
         .findFirst()
         .map(hex -> Long.parseUnsignedLong(hex, 16));
   }
@@ -85,6 +91,7 @@ public final class StampedChoices {
   }
 
   public static AuditEvent event(StampedChoice stamped, String by, long version, long lineage) {
+    String check = stamped.getCheck() == 0 ? "" : "@" + Long.toHexString(stamped.getCheck());
     return new AuditEvent(
         AuditEvent.Kind.CONSENT,
         null,
@@ -92,7 +99,7 @@ public final class StampedChoices {
         destination(stamped.getMember()),
         (plain(stamped).action() + " " + stamped.getPurpose()).strip(),
         version,
-        stamped.getStamp() + "@" + Long.toHexString(lineage),
+        stamped.getStamp() + "@" + Long.toHexString(lineage) + check,
         List.of(),
         1);
   }
