@@ -9,6 +9,8 @@ To look at the first read would have been cheaper, but the link may be gone by t
 
 **Cost.** Two `lstat` calls for each part of each path that is opened, but for a class loader's files. A folder has one label for all its links.
 
-**Left.** A file's size and times have no label, through a link or not.
+**Missed at first.** An independent tester (a model) read through a `SecureDirectoryStream`, and told the file by `Files.size` and `isSameFile` (link-followed-unlabelled). Those gain the links' labels too.
+
+**Left.** A test of whether a path exists or is a folder gains none. The guard asks those itself, from inside this advice.
 
 **Test.** `StampsTest.soHasOneThatIsReadThroughALinkThatDataChose`.

@@ -10,6 +10,9 @@ public enum Family {
   /** The mesh's libraries. */
   MESH,
 
+  /** The libraries that the barriers themselves run on, which must never have any. */
+  UNDER_THE_AGENT,
+
   /** The clients under its adapters, and other code whose tasks serve every request at once. */
   CLIENTS,
 

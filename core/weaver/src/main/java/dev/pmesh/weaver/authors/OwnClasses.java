@@ -19,13 +19,16 @@ import java.util.stream.Stream;
 /**
  * Finds the application's classes that only share a package with a listed library. They are told by
  * where they lie: in a folder of the class path, in the main class's jar, or in the folder that a
- * Spring Boot archive has for them. What holds the mesh too is a bundle of all libraries.
+ * Spring Boot archive has for them. One that bundles libraries is passed over, as nothing tells
+ * their classes from its own.
  */
 final class OwnClasses {
   private static final String ENDING = ".class";
-  private static final String OF_THE_MESH = OwnClasses.class.getName().replace('.', '/') + ENDING;
   private static final List<String> IN_AN_ARCHIVE =
       List.of("BOOT-INF/classes/", "WEB-INF/classes/");
+
+  /** A place with more classes of such names holds a library. */
+  private static final int MOST_STRAYS = 100;
 
   private final Set<String> prefixes;
   private final Predicate<String> isListed;
@@ -37,10 +40,9 @@ final class OwnClasses {
   }
 
   /** Gives their names. The test says which names the prefixes leave without barriers. */
-  static Set<String> among(Set<String> prefixes, Predicate<String> isListed) {
+  static Set<String> among(String classPath, Set<String> prefixes, Predicate<String> isListed) {
     OwnClasses own = new OwnClasses(prefixes, isListed);
-    for (String entry :
-        Splitter.on(File.pathSeparator).split(System.getProperty("java.class.path", ""))) {
+    for (String entry : Splitter.on(File.pathSeparator).split(classPath)) {
       File root = new File(entry);
       try {
         if (root.isDirectory()) {
@@ -60,17 +62,16 @@ final class OwnClasses {
 
   /** A folder may be a whole working directory, so only the listed packages are searched. */
   private void searchFolder(Path root) throws IOException {
-    if (Files.exists(root.resolve(OF_THE_MESH))) {
-      return;
-    }
+    Set<String> files = new HashSet<>();
     for (String prefix : prefixes) {
       Path folder = root.resolve(prefix.substring(0, prefix.lastIndexOf('.')).replace('.', '/'));
       if (!isOfTheMesh(prefix) && Files.isDirectory(folder)) {
-        try (Stream<Path> files = Files.walk(folder)) {
-          files.forEach(file -> add(root.relativize(file).toString()));
+        try (Stream<Path> all = Files.walk(folder)) {
+          all.forEach(file -> files.add(root.relativize(file).toString()));
         }
       }
     }
+    addUnlessBundled(files.stream());
   }
 
   private void searchJar(File file) throws IOException {
@@ -78,10 +79,11 @@ final class OwnClasses {
       List<String> roots = isOfTheMainClass(jar) ? List.of("") : IN_AN_ARCHIVE;
       for (String root : roots) {
         if (root.isEmpty() || jar.getEntry(root) != null) {
-          jar.stream()
-              .map(JarEntry::getName)
-              .filter(name -> name.startsWith(root))
-              .forEach(name -> add(name.substring(root.length())));
+          addUnlessBundled(
+              jar.stream()
+                  .map(JarEntry::getName)
+                  .filter(name -> name.startsWith(root))
+                  .map(name -> name.substring(root.length())));
         }
       }
     }
@@ -96,16 +98,18 @@ final class OwnClasses {
             : manifest.getMainAttributes().getValue(Attributes.Name.MAIN_CLASS);
     return main != null
         && !isListed.test(main)
-        && jar.getEntry(main.replace('.', '/') + ENDING) != null
-        && jar.getEntry(OF_THE_MESH) == null;
+        && jar.getEntry(main.replace('.', '/') + ENDING) != null;
   }
 
-  private void add(String file) {
-    if (file.endsWith(ENDING)) {
-      String name = file.substring(0, file.length() - ENDING.length()).replace('/', '.');
-      if (isListed.test(name) && !isOfTheMesh(name) && !Family.LAUNCHED.has(name)) {
-        found.add(name);
-      }
+  private void addUnlessBundled(Stream<String> files) {
+    List<String> names =
+        files
+            .filter(file -> file.endsWith(ENDING))
+            .map(file -> file.substring(0, file.length() - ENDING.length()).replace('/', '.'))
+            .filter(name -> isListed.test(name) && !isOfTheMesh(name) && !Family.LAUNCHED.has(name))
+            .toList();
+    if (names.size() <= MOST_STRAYS && names.stream().noneMatch(Family.UNDER_THE_AGENT::has)) {
+      found.addAll(names);
     }
   }
 

@@ -28,7 +28,10 @@ public enum Treatment {
   private static final NavigableMap<String, Treatment> BY_PREFIX = listed();
 
   private static final Set<String> OWN =
-      OwnClasses.among(BY_PREFIX.keySet(), name -> byPrefix(name) != WOVEN);
+      OwnClasses.among(
+          System.getProperty("java.class.path", ""),
+          BY_PREFIX.keySet(),
+          name -> byPrefix(name) != WOVEN);
 
   /** Proxies and the like, which only pass calls on. */
   private static final Pattern GENERATED =

@@ -1,10 +1,14 @@
 package dev.pmesh.weaver.files;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.MapMaker;
+import java.io.File;
 import java.io.FileDescriptor;
 import java.lang.StackWalker.Option;
 import java.util.Collections;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Tells the files that hold the program from those that are only named as if they did. It loads no
@@ -17,7 +21,21 @@ final class CodeFiles {
   private static final Set<FileDescriptor> KNOWN =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
+  /** The real names of those that were open as an enforcer started, whose loading nobody saw. */
+  private static final Set<String> EARLY = ConcurrentHashMap.newKeySet();
+
   private CodeFiles() {}
+
+  /** A loader keeps its jars open, also those that only a manifest names. */
+  static void noteTheOpenOnes() {
+    for (File descriptor :
+        requireNonNullElse(new File(Contents.DESCRIPTORS).listFiles(), new File[0])) {
+      String name = Contents.key(descriptor.getPath());
+      if (isNamedAsOne(name)) {
+        EARLY.add(name);
+      }
+    }
+  }
 
   /** Runs what the others run. Call it before any advice does. */
   static void prepare() {
@@ -46,6 +64,6 @@ final class CodeFiles {
       KNOWN.add(open);
       return true;
     }
-    return Places.labelOf(path) == null;
+    return Places.labelOf(path) == null || EARLY.contains(Contents.key(path));
   }
 }

@@ -36,7 +36,7 @@ public final class Contents {
   static final String LOG = "log:";
 
   private static final int FIRST_SWEEP = 1024;
-  private static final String DESCRIPTORS = "/proc/self/fd";
+  static final String DESCRIPTORS = "/proc/self/fd";
   private static final boolean HAS_DESCRIPTORS = new File(DESCRIPTORS).isDirectory();
   static final String DELETED = " (deleted)";
 
@@ -94,7 +94,11 @@ public final class Contents {
 
   /** Leads to an open file whatever its names are, where {@link #keyNow} tells one. */
   static String pathTo(FileDescriptor descriptor) {
-    return DESCRIPTORS + "/" + Internals.number(descriptor);
+    return pathTo(Internals.number(descriptor));
+  }
+
+  static String pathTo(int descriptor) {
+    return DESCRIPTORS + "/" + descriptor;
   }
 
   /** The key of an open file as it is named now, or last was. Only Linux tells. */

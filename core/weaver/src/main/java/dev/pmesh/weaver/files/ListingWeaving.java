@@ -4,6 +4,7 @@ import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 
 import com.google.auto.service.AutoService;
 import com.google.common.base.Splitter;
@@ -45,6 +46,12 @@ public final class ListingWeaving implements Weaving {
       weaver.advise("java.io." + stream, named("open"), Follow.class);
     }
     weaver.advise("sun.nio.fs.UnixNativeDispatcher", namedOneOf("open", "opendir"), Follow.class);
+    weaver.advise("sun.nio.fs.UnixNativeDispatcher", named("openat"), FollowFrom.class);
+    weaver.advise(
+        "sun.nio.fs.UnixFileAttributes",
+        named("get").and(takesArgument(1, boolean.class)),
+        Stat.class);
+    weaver.advise("java.io.File", namedOneOf("length", "lastModified"), OldStat.class);
     weaver.advise("java.util.zip.ZipFile$Source", named("get"), Follow.class);
     weaver.advise("sun.nio.fs.AbstractWatchKey", named("pollEvents"), Events.class);
     weaver.advise(
@@ -111,6 +118,39 @@ public final class ListingWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Argument(0) Object path) {
       enter(path);
+    }
+  }
+
+  /** A secure directory stream opens by a name below its folder's descriptor. */
+  static final class FollowFrom {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) int folder, @Advice.Argument(1) byte[] name) {
+      if (Exits.everGuarded()) {
+        Path from = Path.of(Contents.key(Contents.pathTo(folder)));
+        Follow.enter(from.resolve(StoredLabel.pathOf(name)));
+      }
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Argument(0) int folder, @Advice.Argument(1) byte[] name) {
+      enter(folder, name);
+    }
+  }
+
+  /** A size or a time may tell which file a link leads to. */
+  static final class Stat {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Argument(0) Object path, @Advice.Argument(1) boolean follows) {
+      if (follows) {
+        Follow.enter(path);
+      }
+    }
+  }
+
+  static final class OldStat {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This File file) {
+      Follow.enter(file.getPath());
     }
   }
 

@@ -99,6 +99,10 @@ public final class StoredLabel {
     return (path + '\0').getBytes(OF_PATHS);
   }
 
+  static String pathOf(byte[] name) {
+    return new String(name, OF_PATHS);
+  }
+
   /** The label of something of the file's other than its bytes, such as its name. */
   StoredLabel ofIts(String part) {
     return new StoredLabel(descriptor, path, "user.pmesh." + part + ".");

@@ -344,7 +344,8 @@ final class CallWeaver {
     AbstractInsnNode value = body.steps.get(at).code();
     return at > 0
         && !(body.steps.get(at - 1).code() instanceof JumpInsnNode)
-        && (Code.isIn(value, ACONST_NULL, Opcodes.LDC) || value.getOpcode() == Opcodes.GETSTATIC);
+        && (Code.isIn(value, ACONST_NULL, Opcodes.LDC)
+            || (value.getOpcode() == Opcodes.GETSTATIC && !ofALogger));
   }
 
   /** Gives the object whose stamp the call uses. */

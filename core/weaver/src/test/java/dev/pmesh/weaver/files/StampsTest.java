@@ -16,7 +16,9 @@ import java.net.URLClassLoader;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -150,6 +152,14 @@ class StampsTest {
                 () -> new RandomAccessFile(now.toFile(), "r").close(),
                 () -> AsynchronousFileChannel.open(now).close(),
                 () -> new ZipFile(now.toFile()).close(),
+                () -> Files.size(now),
+                () -> Files.isSameFile(now, template),
+                () -> now.toFile().length(),
+                () -> {
+                  try (var top = (SecureDirectoryStream<Path>) Files.newDirectoryStream(dir)) {
+                    top.newByteChannel(dir.relativize(now), Set.of()).close();
+                  }
+                },
                 () -> folder.toFile().list(),
                 () -> Files.newDirectoryStream(folder).close(),
                 () -> Files.readAllBytes(copy));
@@ -182,6 +192,15 @@ class StampsTest {
     }
     assertThat(app.labelAfter(() -> new ZipFile(dir + "/export.jar").close()))
         .isNotEqualTo(Label.PUBLIC);
+    Path early = Files.move(built, elsewhere.resolve("early.jar"));
+    try (var open = new ZipFile(early.toFile())) {
+      app.close();
+      app =
+          new GuardedProcess(
+              "file:" + dir + "/*", "matchmaking", "file:" + elsewhere + "/*", "matchmaking");
+      assertThat(app.labelAfter(() -> open.getInputStream(open.getEntry(entry)).readAllBytes()))
+          .isEqualTo(Label.PUBLIC);
+    }
     URL[] plugin = {dir.resolve("plugin.jar").toUri().toURL()};
     try (var loader = new URLClassLoader(plugin, null)) {
       assertThat(app.labelAfter(() -> loader.loadClass(name))).isEqualTo(Label.PUBLIC);

@@ -151,6 +151,8 @@ class PlumbingTest extends PlacesFixture {
     }
   }
 
+  private static String loggersName = "";
+
   @Test
   void whatLoggersKeepWhereNoExitIsGuarded() throws Exception {
     request(() -> MDC.put("faith", readReligion()));
@@ -165,6 +167,13 @@ class PlumbingTest extends PlacesFixture {
           LoggerFactory.getLogger(getClass().getName()).getName();
         });
     assertDoesNotRaise(((LoggerContext) LoggerFactory.getILoggerFactory())::getLoggerList);
+    request(
+        () -> {
+          loggersName = "member." + readReligion();
+          LoggerFactory.getLogger(loggersName).getName();
+        });
+    assertRaises(((LoggerContext) LoggerFactory.getILoggerFactory())::getLoggerList);
+    request(() -> Cells.of(Stores.LOGGERS).forgetContents());
     request(() -> LoggerFactory.getLogger("member." + readReligion()));
     assertDoesNotRaise(() -> LoggerFactory.getLogger("home").getName());
     assertRaises(((LoggerContext) LoggerFactory.getILoggerFactory())::getLoggerList);
