@@ -203,9 +203,8 @@ public final class ControlNode implements Closeable {
             Chores.lasting("Saving the revocations", keep), 1, 1, TimeUnit.SECONDS);
   }
 
-  private boolean auditAnswers() {
-    AuditNode opened = audit;
-    return opened != null && opened.canAnswer();
+  private Optional<Boolean> auditAnswers() {
+    return Optional.ofNullable(audit).map(AuditNode::canAnswer);
   }
 
   private void closeAudit() {

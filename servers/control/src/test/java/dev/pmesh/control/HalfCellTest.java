@@ -9,11 +9,15 @@ import dev.pmesh.protocol.admin.CellRetirement;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resume while a cell cannot answer for all its records. */
 class HalfCellTest extends Restores {
-  @Test
-  void twoWardensThatRestartedWithoutTheThirdGiveWhatTheyHaveAndHoldUpNoLease() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoWardensThatRestartedWithoutTheThirdGiveWhatTheyHaveAndHoldUpNoLease(boolean late)
+      throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(Policies.CONSENTING);
       List<String> extra = plane.addCell("extra");
@@ -22,13 +26,21 @@ class HalfCellTest extends Restores {
       plane.admin.consent().apply(List.of(Choice.withdraw(Policies.MEMBER, "ads")));
       extra.forEach(warden -> plane.node(warden).kill());
       loseRootsAndRestore(plane, restore);
+      if (late) {
+        resumeWithoutAudit(plane, Policies.CONSENTING);
+      }
       List<String> two = extra.subList(0, 2);
       two.forEach(plane::start);
       await()
           .atMost(Plane.LONG)
           .until(() -> two.stream().allMatch(warden -> plane.status(warden).hasAudit()));
 
-      resumeWithoutAudit(plane, Policies.CONSENTING);
+      if (late) {
+        await().atMost(Plane.LONG).until(() -> hasWithdrawn(plane));
+        plane.admin.apply(Policies.CONSENTING);
+      } else {
+        resumeWithoutAudit(plane, Policies.CONSENTING);
+      }
 
       Enforcer gateway = plane.enforcer("gateway");
       assertThat(Policies.verdict(gateway, "ranker")).isEqualTo(Policies.Outcome.ALLOWED);
@@ -68,5 +80,10 @@ class HalfCellTest extends Restores {
       assertThat(Policies.verdict(gateway, "ranker")).isEqualTo(Policies.Outcome.ALLOWED);
       assertThat(Policies.verdict(gateway, "ads")).isEqualTo(Policies.Outcome.BLOCKED);
     }
+  }
+
+  private static boolean hasWithdrawn(Plane plane) {
+    var screen = plane.admin.consent().inForce().consent().screenFor(List.of("ads"));
+    return !screen.admits(Long.parseLong(Policies.MEMBER));
   }
 }

@@ -4,6 +4,7 @@ import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Endpoint;
+import dev.pmesh.protocol.wire.Showing;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,6 +115,29 @@ final class Cells {
     return stillShort(
         directory,
         warden -> !founders.contains(warden) && !directory.getAbsentWardensList().contains(warden));
+  }
+
+  /**
+   * Counts a warden's showing. An excused one that is behind has its cell read for what is there,
+   * and stays excused.
+   */
+  static Directory shown(Directory directory, Showing showing) {
+    String name = showing.getWarden();
+    if (!directory.getAbsentWardensList().contains(name)) {
+      return heard(directory, name);
+    }
+    List<String> own =
+        directory.getCellsList().stream()
+            .filter(cell -> isAmong(cell, List.of(name)))
+            .map(CellEntry::getName)
+            .toList();
+    if (!Collections.disjoint(own, directory.getUnreadCellsList())) {
+      // The reading that is under way may have passed it over.
+      throw Status.ABORTED.withDescription("its cell is being read").asRuntimeException();
+    }
+    return showing.getBehind()
+        ? directory.toBuilder().addAllUnreadCells(own).build()
+        : heard(directory, name);
   }
 
   /** Counts a warden whose position the roots account for. */

@@ -552,7 +552,7 @@ public final class Ledger {
     if (view.lacks(shown.getPosition())) {
       suspendIf(true, command.toBuilder().setStray(shown.getPosition()).build());
     } else if (shown.getStretch() == view.stretches().getCurrent()) {
-      publish(Cells.heard(view.directory, shown.getWarden()));
+      publish(Cells.shown(view.directory, shown));
     }
   }
 

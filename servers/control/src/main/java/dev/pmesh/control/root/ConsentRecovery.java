@@ -88,7 +88,7 @@ final class ConsentRecovery {
         replay(ledger, directory.getAbsentWardensList());
       }
       List<Cell> late =
-          present(directory, directory.getAbsentWardensList()).stream()
+          Directories.auditCells(directory).stream()
               .filter(cell -> unread.contains(cell.name()))
               .toList();
       consensus.write(

@@ -17,6 +17,7 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +45,20 @@ record LostSpan(Instant since, List<Cell> cells, @Nullable FlowReport counts) {
     }
   }
 
-  /** The counts of the cells that have turned up since a resume, all of which must answer. */
+  /**
+   * The counts of the cells that have turned up since a resume. Unless excused, all must answer.
+   */
   static LostSpan ofLateCells(Ledger ledger, List<Cell> late, Credentials credentials)
       throws IOException {
+    List<String> excused = ledger.view().directory().getAbsentWardensList();
     LostSpan span = new LostSpan(withMargin(ledger.wholeBeforeResumes()), late, null);
-    LostSpan read = late.isEmpty() ? span : span.reread(credentials, List.of());
-    if (!read.silentCells().isEmpty()) {
-      throw new IOException("these wardens do not answer yet: " + wardens(read.silentCells()));
+    LostSpan read = late.isEmpty() ? span : span.reread(credentials, excused);
+    List<Cell> silent =
+        read.silentCells().stream()
+            .filter(cell -> Collections.disjoint(wardens(List.of(cell)), excused))
+            .toList();
+    if (!silent.isEmpty()) {
+      throw new IOException("these wardens do not answer yet: " + wardens(silent));
     }
     return read;
   }

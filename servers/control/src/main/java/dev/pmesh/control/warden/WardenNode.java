@@ -23,6 +23,7 @@ import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryGrpc;
@@ -38,13 +39,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +65,10 @@ public final class WardenNode implements Closeable {
   private final String name;
   private final Duration longestTerm;
   private final Revocations revoked;
-  private final BooleanSupplier auditAnswers;
+
+  /** Empty until the audit is open. */
+  private final Supplier<Optional<Boolean>> auditAnswers;
+
   private final Semaphore editions = new Semaphore(0);
   private final List<Member> configuredRoots;
   private final LeaseThread thread = new LeaseThread();
@@ -89,7 +94,7 @@ public final class WardenNode implements Closeable {
       Credentials credentials,
       Channels channels,
       Revocations revoked,
-      BooleanSupplier auditAnswers) {
+      Supplier<Optional<Boolean>> auditAnswers) {
     this.auditAnswers = auditAnswers;
     this.revoked = revoked;
     this.cell = cell;
@@ -238,6 +243,7 @@ public final class WardenNode implements Closeable {
     thread.execute(() -> warden.remember(before));
     long saved = 0;
     long shownTo = 0;
+    long behindIn = 0;
     while (running) {
       Position held = warden.holder().position();
       if (held.getEdition() > saved) {
@@ -247,25 +253,36 @@ public final class WardenNode implements Closeable {
         thread.execute(() -> warden.saved(held.getEdition()));
       }
       Directory known = directory();
-      // Once an absent cell is back, leases wait until its audit has been read.
-      if (known.getRevision() > shownTo
-          && (known.getAwaitedWardensList().contains(name)
-              || (known.getAbsentWardensList().contains(name) && auditAnswers.getAsBoolean()))
-          && show(kept.position(), known)) {
-        shownTo = known.getRevision();
+      if (known.getRevision() > shownTo && isAsked(known)) {
+        boolean behind =
+            known.getAbsentWardensList().contains(name) && !auditAnswers.get().orElse(false);
+        if (!behind || known.getStretches().getCurrent() != behindIn) {
+          Optional<Outcome> outcome = show(kept.position(), known, behind);
+          if (outcome.isPresent() && behind && outcome.get().getCode() == 0) {
+            behindIn = known.getStretches().getCurrent();
+          }
+          shownTo = outcome.isPresent() ? known.getRevision() : shownTo;
+        }
       }
       var unused = Uninterruptibles.tryAcquireUninterruptibly(editions, REDIAL);
     }
   }
 
-  /** Whether the roots have taken it. */
-  private boolean show(Position kept, Directory asking) {
+  /** An excused warden's word has the roots read its audit, so that must be open. */
+  private boolean isAsked(Directory known) {
+    return known.getAwaitedWardensList().contains(name)
+        || (known.getAbsentWardensList().contains(name) && auditAnswers.get().isPresent());
+  }
+
+  /** Empty if the roots did not answer. If they reject it, a new directory will follow. */
+  private Optional<Outcome> show(Position kept, Directory asking, boolean behind) {
+    Command.Builder command = Suspension.showing(name, kept, asking.getStretches(), longestTerm);
+    command.getShowingBuilder().setBehind(behind);
     try {
-      submit(Suspension.showing(name, kept, asking.getStretches(), longestTerm).build());
-      return true;
+      return Optional.of(commit(command.build()));
     } catch (RuntimeException e) {
       LOG.info("The roots have not heard this warden's position yet: {}", e.getMessage());
-      return false;
+      return Optional.empty();
     }
   }
 
@@ -292,14 +309,17 @@ public final class WardenNode implements Closeable {
   }
 
   private void submit(Command command) {
-    var outcome =
-        roots.call(
-            ROOT_PATIENCE,
-            ROOT_PATIENCE,
-            (root, deadline) ->
-                ConsensusGrpc.newBlockingStub(root).withDeadline(deadline).submit(command));
+    Outcome outcome = commit(command);
     if (outcome.getCode() != 0) {
       LOG.error("The roots refuse this warden: {}", outcome.getMessage());
     }
+  }
+
+  private Outcome commit(Command command) {
+    return roots.call(
+        ROOT_PATIENCE,
+        ROOT_PATIENCE,
+        (root, deadline) ->
+            ConsensusGrpc.newBlockingStub(root).withDeadline(deadline).submit(command));
   }
 }
