@@ -22,7 +22,7 @@ A `BEFORE` trigger that fills its own row from other members' marks that row.
 A trigger's code is read by words. It is tied where an insert gives the member's column `NEW`'s or `OLD`'s member, or a `WHERE` with only `AND` compares the two.
 So a history trigger marks nothing, however many members the statement has. `MERGE` is tied if its `ON` and each insert use the source's member.
 
-**Cost.** Two round trips for such a statement if it can mark, and one more update for each marked row. An untied statement over several members marks all that it writes, as does `WITH gone AS (DELETE ... RETURNING *) INSERT`.
+**Cost.** Two round trips for such a statement if it can mark, and one more update for each marked row. An untied statement over several members marks all that it writes, as does a trigger that passes the member through a variable.
 
 **What is left.** Her data that has come back from a peer or an unstamped file, or that only decided a `count`, an `EXISTS` or a commit, has unknown members, and becomes the member's under whom it is stored.
 [Unnamed requests' input](../others-data.md) looks the same, and to take it for a stranger's closes every row that they write. Statements that an observer runs untraced, and writes past the guard, mark nothing.

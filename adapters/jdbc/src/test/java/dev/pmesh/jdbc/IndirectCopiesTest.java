@@ -40,8 +40,11 @@ class IndirectCopiesTest extends OnDatabase {
     site.create(
         """
         CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
-        CREATE TRIGGER copy %s ON t_posts FOR EACH ROW EXECUTE FUNCTION copy()"""
-            .formatted(body, when));
+        CREATE TRIGGER copy %s ON t_posts %s EXECUTE FUNCTION copy()"""
+            .formatted(
+                body,
+                when,
+                body.contains("changed") ? "REFERENCING OLD TABLE AS changed" : "FOR EACH ROW"));
   }
 
   private void request(String member, String statements) throws SQLException {
@@ -92,6 +95,10 @@ class IndirectCopiesTest extends OnDatabase {
           job | INSERT INTO notes (id, body) VALUES (1, 'Ann'); MERGE INTO notes n USING (VALUES (1)) v (id) ON n.id = v.id WHEN MATCHED THEN UPDATE SET id = 2
           1   | MERGE INTO notes n USING (VALUES (2)) v (id) ON n.id = v.id WHEN NOT MATCHED THEN INSERT (id, body) VALUES (v.id, 'Ann')
           job | WITH gone AS (DELETE FROM t_posts WHERE id = 10 RETURNING reader, body) INSERT INTO notes (id, body) SELECT reader, body FROM gone
+          job | WITH gone AS (DELETE FROM t_posts RETURNING author, body) INSERT INTO notes (id, body) SELECT a.author, b.body FROM gone a, gone b WHERE b.author < a.author
+          job | INSERT INTO notes (id) VALUES (2); MERGE INTO notes n USING t_posts p ON ((n.id = p.author AND false) OR n.id = p.reader) WHEN MATCHED THEN UPDATE SET body = p.body
+          job | WITH a AS (UPDATE members SET city = 'x' WHERE id = 1 RETURNING (SELECT members.name) z) INSERT INTO notes (id, body) SELECT 2, z FROM a
+          job | UPDATE members SET city = 'x' WHERE name < 'B' RETURNING (SELECT members.name); INSERT INTO notes (id, body) VALUES (2, 'Ann')
           job | WITH made AS (INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1) SELECT 1
           job | WITH a AS (INSERT INTO t_posts SELECT 11, id, 2, name FROM members WHERE id = 1 RETURNING body) INSERT INTO notes (id, body) SELECT 2, body FROM a
           """)
@@ -107,6 +114,8 @@ class IndirectCopiesTest extends OnDatabase {
       textBlock =
           """
           job | MERGE INTO notes n USING members m ON n.id = m.id WHEN MATCHED THEN UPDATE SET body = m.name WHEN NOT MATCHED THEN INSERT (id, body) VALUES (m.id, m.name)
+          job | INSERT INTO notes (id) VALUES (1), (2); MERGE INTO notes n USING members m ON ((n.id = m.id) AND (m.id > 0)) WHEN MATCHED THEN UPDATE SET body = m.name
+          job | WITH gone AS (DELETE FROM t_posts RETURNING author, body) INSERT INTO notes (id, body) SELECT author, body FROM gone
           2   | MERGE INTO notes n USING (VALUES (2)) v (id) ON n.id = v.id WHEN NOT MATCHED THEN INSERT (id, body) VALUES (v.id, 'Bo')
           job | WITH a AS (UPDATE members SET city = 'x' WHERE id = 2 RETURNING id, name) INSERT INTO notes (id, body) SELECT id, name FROM a
           job | WITH a AS (INSERT INTO t_posts VALUES (21, 2, 1, 'Bo') RETURNING author, body) INSERT INTO notes (id, body) SELECT author, body FROM a
@@ -130,7 +139,10 @@ class IndirectCopiesTest extends OnDatabase {
           AFTER UPDATE  | INSERT INTO notes SELECT NEW.author, name FROM members WHERE id = NEW.reader | job | UPDATE t_posts SET body = 'x' WHERE id = 20
           AFTER UPDATE  | INSERT INTO notes VALUES (NEW.author, NEW.body)            | 1   | UPDATE t_posts SET body = 'Ann' WHERE id = 20
           AFTER UPDATE  | INSERT INTO notes VALUES (NEW.author, OLD.body)            | job | UPDATE t_posts SET author = 2 WHERE id = 10
+          AFTER UPDATE  | INSERT INTO notes VALUES (NEW.author, OLD.body)            | job | WITH w AS (UPDATE t_posts SET author = 2 WHERE id = 10) SELECT 1
           AFTER DELETE  | INSERT INTO notes VALUES (OLD.author, OLD.body)            | job | INSERT INTO t_posts SELECT 21, 2, 2, name FROM members WHERE id = 1; DELETE FROM t_posts WHERE id = 21
+          AFTER DELETE  | INSERT INTO notes SELECT reader, body FROM changed         | job | DELETE FROM t_posts
+          AFTER DELETE  | DECLARE v text := (SELECT min(body) FROM changed); BEGIN INSERT INTO notes SELECT author, v FROM changed; END | job | DELETE FROM t_posts
           AFTER INSERT  | INSERT INTO notes VALUES (NEW.author, NEW.body)            | job | INSERT INTO t_posts SELECT 21, 2, 2, name FROM members WHERE id = 1
           """)
   void whatATriggerCopiesIntoHisRowStaysHers(String when, String body, String writer, String sql)
@@ -150,6 +162,8 @@ class IndirectCopiesTest extends OnDatabase {
           AFTER UPDATE | INSERT INTO notes SELECT NEW.author, m.name FROM members m WHERE m.id = NEW.author AND name <> '' | job | UPDATE t_posts SET body = 'x'
           AFTER DELETE | UPDATE notes SET body = OLD.body, n = n + 1 WHERE id = OLD.author | job | INSERT INTO notes (id) VALUES (1), (2); DELETE FROM t_posts
           AFTER UPDATE | INSERT INTO notes VALUES (NEW.author, OLD.body) ON CONFLICT (id) DO UPDATE SET body = excluded.body | 2 | UPDATE t_posts SET body = 'x' WHERE id = 20
+          AFTER DELETE | INSERT INTO notes (id, body) SELECT c.author, body FROM changed c | job | DELETE FROM t_posts
+          AFTER DELETE | INSERT INTO notes SELECT m.id, m.name FROM members m WHERE (m.id = OLD.author) | job | DELETE FROM t_posts
           AFTER INSERT | INSERT INTO notes VALUES (NEW.author + 0, NEW.body) | job | INSERT INTO t_posts VALUES (21, 2, 1, 'Bo')
           """)
   void whatATriggerCopiesOfHisOwnStaysHis(String when, String body, String writer, String sql)

@@ -41,6 +41,8 @@ public record Scan(
     SUMMED,
     /** The same, with only counts and no GROUP BY. So the result shows no value of its rows. */
     COUNTED,
+    /** It is a target, and the write has a RETURNING list. */
+    RETURNED,
     LOST;
 
     public boolean isGrouped() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The tokens of one statement, with its brackets paired. Indexes past either end are harmless. */
 public final class Tokens {
@@ -124,6 +125,28 @@ public final class Tokens {
       from = to + 1;
     }
     return parts;
+  }
+
+  /**
+   * The conditions that AND joins, without their brackets. One that may not be such stays whole.
+   */
+  public List<Span> conjuncts(Span condition) {
+    int at = condition.from();
+    if (is(at, "(") && partner(at) + 1 == condition.to() && !is(at + 1, "select")) {
+      return conjuncts(inside(at));
+    }
+    int and = find(condition, "and");
+    if (and == condition.to()
+        || Stream.of("or", "between", "case")
+            .anyMatch(it -> find(condition, it) < condition.to())) {
+      return List.of(condition);
+    }
+    List<Span> all = new ArrayList<>();
+    for (; at < condition.to(); at = and + 1) {
+      and = find(new Span(at, condition.to()), "and");
+      all.addAll(conjuncts(new Span(at, and)));
+    }
+    return all;
   }
 
   public String name(int index) {

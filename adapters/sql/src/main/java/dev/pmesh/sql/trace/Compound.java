@@ -4,6 +4,7 @@ import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Tokens;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,12 +31,15 @@ record Compound(Queries queries, Tokens tokens) {
     if (tokens.is(0, "with", "recursive")) {
       throw UntraceableException.unsupported("WITH RECURSIVE with a write inside it, or a MERGE,");
     }
-    if (innerWrites() + (writesAt(tokens.afterWith()) ? 1 : 0) > 1
-        || IntStream.range(0, tokens.size()).anyMatch(at -> tokens.is(at, "do", "update"))) {
+    boolean moves = moves();
+    if ((innerWrites() + (writesAt(tokens.afterWith()) ? 1 : 0) > 1 && !moves)
+        || count("do", "update") > 0) {
       queries.trace.ranges.untie();
     }
     Template template = queries.outline.template();
     Scope scope = Scope.empty().with(new Namespace());
+    List<Writes> writes = new ArrayList<>();
+    List<String> names = List.of();
     for (Span item : items()) {
       int at = item.from() + 1;
       List<String> given = List.of();
@@ -49,9 +53,33 @@ record Compound(Queries queries, Tokens tokens) {
         throw tokens.errorAt(tokens.partner(at) + 1);
       }
       template.quote(item.from());
-      scope.define(tokens.name(item.from()), Queries.renamed(part(body(item), scope), given));
+      names = Queries.renamed(part(body(item), scope, writes), given);
+      scope.define(tokens.name(item.from()), names);
     }
-    return part(new Span(tokens.afterWith(), tokens.size()), scope);
+    List<String> outputs = part(new Span(tokens.afterWith(), tokens.size()), scope, writes);
+    if (moves) {
+      writes.get(1).copyFrom(writes.get(0), names);
+    }
+    return outputs;
+  }
+
+  /**
+   * Whether it only inserts what it deletes, with no join, subquery or window that could mix the
+   * rows.
+   */
+  private boolean moves() {
+    List<Span> items = items();
+    int from = tokens.find(new Span(tokens.afterWith(), tokens.size()), "from");
+    return items.size() == 1
+        && tokens.is(body(items.get(0)).from(), "delete")
+        && tokens.is(tokens.afterWith(), "insert")
+        && tokens.get(from + 1).text().equals(tokens.get(1).text())
+        && count("select") == 1
+        && count("table") + count("using") + count(")", "over") == 0;
+  }
+
+  private long count(String... phrase) {
+    return IntStream.range(0, tokens.size()).filter(at -> tokens.is(at, phrase)).count();
   }
 
   private List<Span> items() {
@@ -63,7 +91,7 @@ record Compound(Queries queries, Tokens tokens) {
     return new Span(tokens.partner(item.to() - 1) + 1, item.to() - 1);
   }
 
-  private List<String> part(Span span, Scope scope) {
+  private List<String> part(Span span, Scope scope, List<Writes> bound) {
     if (tokens.is(span.from(), "merge")) {
       return new Merge(queries, scope, span).bind();
     } else if (Writes.kindAt(tokens, span.from()) == null) {
@@ -71,6 +99,7 @@ record Compound(Queries queries, Tokens tokens) {
     }
     Writes writes = new Writes(queries, scope, span.to());
     var unused = writes.bind(span.from());
+    bound.add(writes);
     return writes.outputs();
   }
 }

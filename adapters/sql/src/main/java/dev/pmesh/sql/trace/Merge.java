@@ -77,11 +77,9 @@ final class Merge {
 
   private Set<Copy> equalities(Span condition, Scope scope) {
     Set<Copy> found = new HashSet<>();
-    boolean plain = first(condition, "or", "between", "case") == condition.to();
-    for (int from = condition.from(); plain && from < condition.to(); ) {
-      Span one = new Span(from, tokens.find(new Span(from, condition.to()), "and"));
+    for (Span one : tokens.conjuncts(condition)) {
       int equals = tokens.find(one, "=");
-      Origin left = origin(new Span(from, equals), scope);
+      Origin left = origin(new Span(one.from(), equals), scope);
       Origin right = origin(new Span(equals + 1, one.to()), scope);
       if (left != null
           && right != null
@@ -90,7 +88,6 @@ final class Merge {
         boolean ownFirst = left.use().equals(use);
         found.add(new Copy(ownFirst ? right : left, (ownFirst ? left : right).column().name()));
       }
-      from = one.to() + 1;
     }
     return found;
   }

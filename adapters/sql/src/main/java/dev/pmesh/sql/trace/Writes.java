@@ -5,6 +5,7 @@ import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Change;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
@@ -48,6 +49,8 @@ final class Writes {
   private boolean onKey;
   private boolean conflictFilter;
   private List<String> outputs = List.of();
+  private @Nullable Select returned;
+  private @Nullable InsertedRows rows;
 
   /** Takes the token after the statement. */
   Writes(Queries queries, Scope outer, int last) {
@@ -76,6 +79,29 @@ final class Writes {
 
   List<String> outputs() {
     return outputs;
+  }
+
+  /**
+   * For an insert from one query of WITH alone, notes which columns it has as they are from the
+   * rows of that query's write.
+   *
+   * @param names those of that query's columns
+   */
+  void copyFrom(Writes earlier, List<String> names) {
+    Select select = rows == null ? null : rows.select();
+    if (rows == null || select == null || earlier.returned == null || select.inputs().size() != 1) {
+      return;
+    }
+    for (int i = 0; i < rows.columns().size(); i++) {
+      Field field = select.field(i);
+      Field.Origin source =
+          field == null || field.origin() != null || Collections.frequency(names, field.name()) != 1
+              ? null
+              : earlier.returned.origin(names.indexOf(field.name()));
+      if (source != null) {
+        queries.trace.ranges.copy(source, rows.columns().get(i));
+      }
+    }
   }
 
   private Supplier<Write> change(Kind kind, int from, int end) {
@@ -134,6 +160,7 @@ final class Writes {
     Target target = Target.read(queries, from, true);
     int conflict = tokens.find(new Span(target.end(), end), "on", "conflict");
     InsertedRows rows = InsertedRows.bind(queries, outer, target, conflict, values);
+    this.rows = rows;
     written.addAll(rows.columns());
     queries.trace.changes.add(new Change(target.table(), Kind.INSERT, rows.columns()));
     TableUse inserted = new TableUse(-1, target.table(), target.alias(), false);
@@ -365,7 +392,14 @@ final class Writes {
     boolean own = at < last;
     if (own) {
       queries.trace.ranges.targetRewritten();
-      outputs = new Select(queries, scope).list(list(new Span(at + 1, last)), Clause.RETURNING);
+      for (Input input : scope.names.inputs.values()) {
+        TableUse use = input.use();
+        if (use != null && use.target) {
+          use.place = Scan.Place.RETURNED;
+        }
+      }
+      returned = new Select(queries, scope);
+      outputs = returned.list(list(new Span(at + 1, last)), Clause.RETURNING);
     }
     template.append(
         last - 1,

@@ -89,7 +89,7 @@ record Attribution(
     scan.uses().values().forEach(uses::addAll);
     boolean counts =
         scan.target()
-            ? onlyInserts(plan) || !uses.contains(Clause.RETURNING)
+            ? onlyInserts(plan) || scan.place() != Scan.Place.RETURNED
             : plan.analysis().kind() == Kind.SELECT
                 && (scan.place() == Scan.Place.COUNTED
                     || (plan.analysis().scans().size() == 1

@@ -16,15 +16,24 @@ import java.util.function.Predicate;
 /**
  * Whose data may go into the rows that triggers, a MERGE or writes inside WITH make, besides that
  * of each row's own member. See journal/bugs/indirect-copy-follows-other-member.md.
+ *
+ * @param assigned the columns that may be set in rows which the statement does not label
  */
-record Conveyance(Policy policy, Plan plan, List<Firing> firings) {
+record Conveyance(
+    Policy policy, Plan plan, List<Firing> firings, Map<Table, Set<String>> assigned) {
 
   /** As far as can be told before the labels of the inputs are read, and apart from the zone's. */
   Subjects members(Parameters parameters) throws SQLException {
     Subjects all = Subjects.NOBODY;
     for (Firing firing : conveying()) {
       Map<Table, Whose> whose = whose();
-      if (readsAnybody(firing)) {
+      Whose own = whose.get(firing.table());
+      // NEW and OLD may then be two members'.
+      boolean handsOver =
+          own != null
+              && !firing.own()
+              && assigned.getOrDefault(firing.table(), Set.of()).contains(own.column());
+      if (readsAnybody(firing) || (handsOver && firing.readsRows())) {
         return Subjects.MIXED;
       } else if (firing.readsRows()
           && whose.containsKey(firing.table())
@@ -110,7 +119,7 @@ record Conveyance(Policy policy, Plan plan, List<Firing> firings) {
     var changes = plan.analysis().changes();
     return !scan.target()
         || (changes.size() > 1
-            && scan.uses().values().stream().anyMatch(it -> it.contains(Scan.Clause.RETURNING))
+            && scan.place() == Scan.Place.RETURNED
             && changes.stream()
                 .anyMatch(it -> it.table().equals(scan.table()) && it.kind() != Kind.INSERT));
   }

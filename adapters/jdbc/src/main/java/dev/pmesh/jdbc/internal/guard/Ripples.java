@@ -17,6 +17,7 @@ import dev.pmesh.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,10 +45,11 @@ final class Ripples {
 
   private final List<Ripple> ripples = new ArrayList<>();
   private final List<Firing> firings;
+  private final Map<Table, Set<String>> assigned = new HashMap<>();
   private final boolean needsPath;
 
   /** The deciders are places among the footprint's inputs. */
-  private record Ripple(Input whole, Manner manner, List<Integer> deciders, Set<String> assigned) {}
+  private record Ripple(Input whole, Manner manner, List<Integer> deciders) {}
 
   /** Rows that cascades have deleted, with the label that they had. */
   private record Gone(int table, String label, String keys) {
@@ -73,9 +75,8 @@ final class Ripples {
               IntStream.range(0, byKey && written.getValue() != Manner.ANY ? 0 : first),
               effects.deciders(table).stream().mapToInt(source -> first + sources.indexOf(source)));
       Input whole = plans.whole(access, table.relation());
-      ripples.add(
-          new Ripple(
-              whole, written.getValue(), deciders.boxed().toList(), effects.assigned(table)));
+      ripples.add(new Ripple(whole, written.getValue(), deciders.boxed().toList()));
+      assigned.put(table, effects.assigned(table));
     }
   }
 
@@ -101,7 +102,7 @@ final class Ripples {
   }
 
   Conveyance conveyance(Policy policy, Plan plan) {
-    return new Conveyance(policy, plan, firings);
+    return new Conveyance(policy, plan, firings, assigned);
   }
 
   private List<IndirectMarks.Written> ofMembers(Policy policy) throws SQLException {
@@ -114,7 +115,7 @@ final class Ripples {
                 ripple.whole,
                 whose,
                 ripple.manner == Manner.ANY,
-                ripple.assigned.contains(whose.column())));
+                assigned.getOrDefault(ripple.whole.table(), Set.of()).contains(whose.column())));
       }
     }
     return tables;

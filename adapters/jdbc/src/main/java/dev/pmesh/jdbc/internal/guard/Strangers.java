@@ -132,18 +132,25 @@ record Strangers(boolean all, boolean some, long spared) {
   /** The same for a MERGE or writes inside WITH, of whose scans some feed those. */
   static Subjects intoRows(Policy policy, Plan plan, Parameters parameters, Predicate<Scan> feeds)
       throws SQLException {
-    // Its scans have ties only if it writes one table.
+    // Its scans have ties only if it gives values to one table.
     Map<Scan, Whose> own = Map.of();
+    String column = "";
     for (var each : plan.footprint().sources(policy).whose().entrySet()) {
       if (plan.analysis().changes().stream()
-          .allMatch(it -> it.table().equals(each.getKey().relation()))) {
-        own = ofSameMember(policy, plan, each.getValue().column());
+          .allMatch(
+              it -> it.kind() == Kind.DELETE || it.table().equals(each.getKey().relation()))) {
+        column = each.getValue().column();
+        own = ofSameMember(policy, plan, column);
       }
     }
     Subjects all = Subjects.NOBODY;
     for (Scan scan : plan.analysis().scans()) {
       Whose whose = whose(policy, plan, scan);
-      if (whose != null && feeds.test(scan) && (scan.target() || !own.containsKey(scan))) {
+      if (whose != null
+          && feeds.test(scan)
+          && !(scan.target()
+              ? scan.ties().contains(new Scan.Tie(whose.column(), Scan.Tie.WRITTEN, column))
+              : own.containsKey(scan))) {
         all = all.join(Whose.subjects(policy, whose.pinned(scan, parameters), Subjects.MIXED));
       }
     }

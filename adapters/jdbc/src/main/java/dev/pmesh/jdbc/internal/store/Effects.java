@@ -280,7 +280,7 @@ public final class Effects {
       columns.addAll(routine.columnsOf(name, table.relation()));
     }
     List<Firing.Touch> touches = new ArrayList<>();
-    List<Source> read = reads(routine, table, touches);
+    List<Source> read = reads(routine, trigger, table, touches);
     Set<String> sets = trigger.precedesRow() ? routine.set(table.relation()) : Set.of();
     if (!event.own && event.kind == Kind.UPDATE) {
       assigned.putAll(table, sets);
@@ -314,7 +314,7 @@ public final class Effects {
           throw trigger.refusal(table, "name the columns of its insert into " + target.name());
         }
         write(target, write.kind(), write.columns(), Manner.ANY, read);
-        touches.addAll(routine.touches(target, table.relation()));
+        touches.addAll(routine.touches(target, table.relation(), trigger.transitions()));
       }
     }
     boolean readsRows = !columns.isEmpty() || !trigger.transitions().isEmpty();
@@ -338,15 +338,15 @@ public final class Effects {
     needsPath = true;
   }
 
-  private List<Source> reads(Routine routine, Table own, List<Firing.Touch> touches)
-      throws SQLException {
+  private List<Source> reads(
+      Routine routine, Trigger trigger, Table own, List<Firing.Touch> touches) throws SQLException {
     List<Source> read = new ArrayList<>();
     for (List<String> name : named(routine.relations)) {
       Table table = table(name.get(0), name.get(1));
       Relation relation = table.relation();
       if (relation.definition() == null) {
         read.add(source(table, routine.columnsOf(relation.name(), relation), true));
-        touches.addAll(routine.touches(table, own.relation()));
+        touches.addAll(routine.touches(table, own.relation(), trigger.transitions()));
         continue;
       }
       Analysis query = analyzer.analyze("SELECT FROM " + relation.sqlName());

@@ -19,19 +19,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param items the tokens that are known to name tables
  * @param fields the columns of NEW and OLD, in order, or none if the code lacks those
+ * @param transitions the names of all changed rows, if the trigger has such. NEW and OLD then tie
+ *     nothing
  */
-record Mentions(Tokens tokens, Set<Token> items, List<String> fields, Table table) {
+record Mentions(
+    Tokens tokens, Set<Token> items, List<String> fields, List<String> transitions, Table table) {
   private static final Set<String> AFTER_A_LIST = Vocabulary.words("from where on returning into");
 
   private static final Set<String> AFTER_A_CONDITION =
       Vocabulary.words("returning group order limit into for loop");
 
-  /** With any of these, AND may part no conditions that each row has to meet. */
-  private static final Set<String> LOOSENING =
-      Vocabulary.words("or between case union except intersect");
+  private static final Set<String> AFTER_ONE_TABLE = Vocabulary.words("where group order on");
+  private static final Set<String> SET_OPERATIONS = Vocabulary.words("union except intersect");
 
   List<Touch> touches() {
-    boolean unlisted = has(new Span(0, tokens.size()), Set.of("using", "table"), true);
+    boolean unlisted = has(new Span(0, tokens.size()), Set.of("using", "table"));
     List<Touch> all = new ArrayList<>();
     for (int at = 0; at < tokens.size(); at++) {
       Token token = tokens.get(at);
@@ -51,14 +53,9 @@ record Mentions(Tokens tokens, Set<Token> items, List<String> fields, Table tabl
       before -= 2;
     }
     before -= tokens.is(before, "only") ? 1 : 0;
-    int next = tokens.skip(name + 1, "as");
-    Token word = tokens.get(next);
-    boolean aliased =
-        word.isName()
-            && (next > name + 1
-                || !(Vocabulary.isReserved(word) || word.is("set") || word.is("values")));
-    String alias = aliased ? word.text() : table.relation().name();
-    Span rest = new Span(aliased ? next + 1 : next, endOfLevel(name));
+    Item item = item(name);
+    String alias = item.alias;
+    Span rest = new Span(item.end, endOfLevel(name));
     boolean inserts = tokens.is(before - 1, "insert", "into");
     boolean updates = tokens.is(before, "update");
     boolean merges = tokens.is(before - 1, "merge", "into");
@@ -81,6 +78,19 @@ record Mentions(Tokens tokens, Set<Token> items, List<String> fields, Table tabl
     }
   }
 
+  /** How the statement knows a table, and the token after that. */
+  private record Item(String alias, int end) {}
+
+  private Item item(int name) {
+    int next = tokens.skip(name + 1, "as");
+    Token word = tokens.get(next);
+    boolean aliased =
+        word.isName()
+            && (next > name + 1
+                || !(Vocabulary.isReserved(word) || word.is("set") || word.is("values")));
+    return aliased ? new Item(word.text(), next + 1) : new Item(tokens.get(name).text(), next);
+  }
+
   private int endOfLevel(int from) {
     int at = from;
     while (at < tokens.size() && tokens.partner(at) >= at) {
@@ -92,20 +102,19 @@ record Mentions(Tokens tokens, Set<Token> items, List<String> fields, Table tabl
   private Set<Tie> ofCondition(int where, int end, String alias) {
     Span all = new Span(Math.min(where + 1, end), end);
     Set<Tie> ties = new HashSet<>();
-    if (!tokens.is(where, "where") || has(all, LOOSENING, false)) {
+    if (!tokens.is(where, "where") || first(all, SET_OPERATIONS) < end) {
       return ties;
     }
-    int last = first(all, AFTER_A_CONDITION);
-    for (int from = all.from(); from < last; ) {
-      Span one = new Span(from, tokens.find(new Span(from, last), "and"));
+    // Where a CASE is open, those words may stand inside the condition.
+    int last = tokens.find(all, "case") < end ? end : first(all, AFTER_A_CONDITION);
+    for (Span one : tokens.conjuncts(new Span(all.from(), last))) {
       int equals = tokens.find(one, "=");
       if (equals < one.to()) {
-        Span left = new Span(from, equals);
+        Span left = new Span(one.from(), equals);
         Span right = new Span(equals + 1, one.to());
         tie(column(left, alias), field(right), ties);
         tie(column(right, alias), field(left), ties);
       }
-      from = one.to() + 1;
     }
     return ties;
   }
@@ -143,15 +152,50 @@ record Mentions(Tokens tokens, Set<Token> items, List<String> fields, Table tabl
     }
     List<@Nullable String> given = new ArrayList<>();
     for (Span value : tokens.find(rows, "union") < rows.to() ? List.<Span>of() : values) {
-      if (!has(value, Set.of("*"), true) || !mayExpand(value)) {
-        given.add(field(value));
-      } else if (value.to() == value.from() + 3 && isRow(value.from())) {
+      if (!mayExpand(value)) {
+        String field = field(value);
+        given.add(field != null ? field : selected(value, rows));
+      } else if ((value.to() == value.from() + 3 && isRow(value.from()))
+          || (value.to() == value.from() + 1 && readsTransition(rows))) {
         given.addAll(fields);
       } else {
         break;
       }
     }
     return given;
+  }
+
+  /** The field that a plain column of a query of one table equals. */
+  private @Nullable String selected(Span value, Span query) {
+    int name = onlyTable(query);
+    String column = name < 0 ? null : column(value, item(name).alias);
+    if (column == null || readsTransition(query)) {
+      return column != null && fields.contains(column) ? column : null;
+    }
+    Span rest = new Span(item(name).end, query.to());
+    return ofCondition(rest.from(), tokens.find(rest, "on", "conflict"), item(name).alias).stream()
+        .filter(tie -> tie.column().equals(column))
+        .map(Tie::field)
+        .findAny()
+        .orElse(null);
+  }
+
+  private boolean readsTransition(Span query) {
+    int name = onlyTable(query);
+    return transitions.contains(tokens.get(name).text()) && !tokens.is(name - 1, ".");
+  }
+
+  /** The name of a query's one table, or -1. With a subquery or a window it could mix rows. */
+  private int onlyTable(Span query) {
+    int from = tokens.find(query, "from") + 1;
+    if (!tokens.is(query.from(), "select")
+        || !tokens.get(from).isName()
+        || has(new Span(query.from() + 1, query.to()), Set.of("select", "table", "over"))) {
+      return -1;
+    }
+    int name = tokens.afterDotted(from) - 1;
+    int end = item(name).end;
+    return end == query.to() || AFTER_ONE_TABLE.contains(tokens.get(end).text()) ? name : -1;
   }
 
   private boolean mayExpand(Span value) {
@@ -189,17 +233,16 @@ record Mentions(Tokens tokens, Set<Token> items, List<String> fields, Table tabl
   }
 
   private boolean isRow(int at) {
-    return !fields.isEmpty() && Routine.isRow(tokens, at);
+    return !fields.isEmpty() && transitions.isEmpty() && Routine.isRow(tokens, at);
   }
 
   private int first(Span span, Set<String> words) {
     return words.stream().mapToInt(word -> tokens.find(span, word)).min().orElseThrow();
   }
 
-  private boolean has(Span span, Set<String> words, boolean inBrackets) {
-    return inBrackets
-        ? IntStream.range(span.from(), span.to())
-            .anyMatch(at -> words.stream().anyMatch(word -> tokens.is(at, word)))
-        : first(span, words) < span.to();
+  /** At any depth. */
+  private boolean has(Span span, Set<String> words) {
+    return IntStream.range(span.from(), span.to())
+        .anyMatch(at -> words.stream().anyMatch(word -> tokens.is(at, word)));
   }
 }

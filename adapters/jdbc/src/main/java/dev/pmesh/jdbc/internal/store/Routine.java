@@ -8,6 +8,7 @@ import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -89,20 +90,32 @@ final class Routine {
   }
 
   /** Where it names one table, as a trigger of another. */
-  List<Firing.Touch> touches(Table named, Relation own) {
+  List<Firing.Touch> touches(Table named, Relation own, List<String> transitions) {
     Set<String> assigned = set(own);
     // A field that it assigns no longer says whose the row is.
     List<String> fields =
         own.columnNames().stream().map(name -> assigned.contains(name) ? "" : name).toList();
+    boolean confined =
+        bodies.stream()
+            .flatMap(body -> body.statements.stream())
+            .allMatch(statement -> onlyInserts(statement, transitions));
     List<Firing.Touch> all = new ArrayList<>();
     for (FunctionBody body : bodies) {
+      List<String> known = confined && body.equals(ownBody) ? fields : List.of();
       for (Tokens statement : body.statements) {
-        all.addAll(
-            new Mentions(statement, body.items, body.equals(ownBody) ? fields : List.of(), named)
-                .touches());
+        all.addAll(new Mentions(statement, body.items, known, transitions, named).touches());
       }
     }
     return all;
+  }
+
+  /** Whether a statement takes these tables' rows nowhere but into the rows that it inserts. */
+  private static boolean onlyInserts(Tokens tokens, List<String> tables) {
+    Span all = new Span(0, tokens.size());
+    int insert = tokens.find(all, "insert", "into");
+    return Collections.disjoint(tables, names(tokens, all))
+        || (Collections.disjoint(tables, names(tokens, new Span(0, insert)))
+            && !has(tokens, "returning"));
   }
 
   /** How it could go on after a conflict, whose label only an error carries. */
