@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.UntraceableException;
@@ -121,7 +122,7 @@ record Errors(Session session, Plans plans) {
           .deliver();
     } catch (BlockedException blocked) {
       // A block is final, and a consumer would drop its record. The next try may well succeed.
-      throw conflict || state.equals(CUT_SHORT)
+      throw (conflict || state.equals(CUT_SHORT)) && mayEverPass(plan)
           ? session
               .readers()
               .refuse(
@@ -144,6 +145,16 @@ record Errors(Session session, Plans plans) {
               "the outcome's label is not to be had: "
                   + (waits ? unlabelled.getMessage() : "SQLSTATE " + unlabelled.getSQLState()));
     }
+  }
+
+  /** False if its sources alone forbid it, as after a tightening that has had it cancelled. */
+  private boolean mayEverPass(@Nullable Plan plan) throws SQLException {
+    Policy policy = session.readers().gate().policy();
+    return plan == null
+        || plan.isBlind()
+        || session
+            .readers()
+            .allow(policy, Whose.nobodys(policy, plan.footprint().sources(policy).all()));
   }
 
   /**
