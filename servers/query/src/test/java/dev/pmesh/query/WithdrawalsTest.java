@@ -2,6 +2,7 @@ package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
@@ -92,6 +93,22 @@ class WithdrawalsTest extends OnEngine {
       assertThat(gate.trySend(gate.zone(), gate.self())).isNull();
       mesh.withdraw(3, "ads");
       assertThat(gate.trySend(gate.zone(), gate.self())).isNotNull();
+    }
+  }
+
+  @Test
+  void aClientThatHasReadMembersCanStillLock() throws Exception {
+    mesh.apply("consent: {ads: opt_out}\nsubjects: {members: id}\n" + POLICY);
+    String name = "SELECT name FROM members WHERE id = 2";
+    try (Connection ads = connect("marketer")) {
+      assertThat(run(ads, name)).containsExactly("Bo");
+      ads.setAutoCommit(false);
+      assertThat(run(ads, name + " FOR SHARE")).containsExactly("Bo");
+      assertThat(run(ads, "SELECT pg_try_advisory_xact_lock(1)")).containsExactly("t");
+      ads.commit();
+      mesh.withdraw(2, "ads");
+      assertThat(catchThrowable(() -> run(ads, name + " FOR SHARE")))
+          .hasMessageContaining("blocked");
     }
   }
 }

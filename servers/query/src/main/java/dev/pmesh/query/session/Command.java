@@ -163,7 +163,7 @@ record Command(
                     ? Stream.of("update", "no", "share", "key")
                         .anyMatch(word -> tokens.is(at + 1, word))
                     : tokens.get(at).isName()
-                        && tokens.name(at).contains("advisory_")
+                        && tokens.name(at).matches(".*advisory_(xact_)?lock.*")
                         && tokens.is(at + 1, "("));
   }
 
