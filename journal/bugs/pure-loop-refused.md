@@ -6,9 +6,7 @@
 
 **Cause.** The reader of function bodies did not end a FROM clause at `LOOP`.
 
-**Fix.** It does at the first `LOOP` after `FOR name IN`. Elsewhere the word can be an alias, and ending there would hide a table.
-
-**Left.** A loop over several variables is still refused in this form.
+**Fix.** It does at the first `LOOP` after `FOR name IN`, or several names. Elsewhere the word can be an alias, and ending there would hide a table.
 
 **Cost.** None.
 

@@ -44,6 +44,8 @@ class PureFunctionsTest extends OnDatabase {
       List.of(
           "RETURN (m + 1)::text",
           PL.formatted(
+              "y int; BEGIN FOR x, y IN SELECT m + 1, n FROM abs(1) n LOOP RAISE DEBUG 'at %', m; END LOOP; RETURN x;"),
+          PL.formatted(
               "BEGIN FOR x IN SELECT * FROM abs(m + 1) LOOP RAISE DEBUG 'at %', m; END LOOP; RETURN x;"),
           "RETURN (SELECT max(g)::text FROM generate_series(m, 2) g)",
           SQL.formatted("SELECT trim(BOTH ' ' FROM substring(' ' || public.twice(m) FROM m))"),

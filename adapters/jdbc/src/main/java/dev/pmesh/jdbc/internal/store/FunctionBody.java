@@ -81,6 +81,14 @@ final class FunctionBody {
     }
   }
 
+  private static boolean areLoopVariables(Tokens tokens, int from) {
+    int at = from + 1;
+    while (tokens.is(at, ",")) {
+      at += 2;
+    }
+    return tokens.is(at, "in");
+  }
+
   /**
    * Goes through one level of brackets.
    *
@@ -95,7 +103,7 @@ final class FunctionBody {
       if (tokens.partner(at) > at) {
         findRelations(tokens, at + 1, tokens.partner(at), item);
         item = false;
-      } else if (word.equals("for") && tokens.is(at + 2, "in")) {
+      } else if (word.equals("for") && areLoopVariables(tokens, at + 1)) {
         loopIsDue = true;
       } else if (loopIsDue && word.equals("loop")) {
         // Anywhere else this word may be an alias.
