@@ -8,6 +8,6 @@
 
 **Fix.** A result is counted when it is delivered, once for each version of the policy.
 
-**Left.** A copy whose input's label rises while it runs is delivered twice, and counts twice.
+**Not reproduced.** By the code, a copy whose input's label rises while it runs would count twice. One that was held before its statement while that label rose counted once (`alsoIfThatSourcesLabelRisesMeanwhile`). Other moments were not tried.
 
 **Test.** `FlowCountsTest.copyCountsAsOneReadOfItsSource`. Both cases failed without the fix.

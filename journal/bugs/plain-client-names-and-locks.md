@@ -20,6 +20,6 @@ Its floor is the maker's label, which another reader needs for any read or descr
 **Cost.** A plain client with no entry in `sources` cannot lock. A tool that looks a table up before it reads it does not find another client's own. A policy with no `own_*` entry changes no query.
 
 **Left.** A table that `CREATE TABLE AS` makes under another name is listed to all. To hide those would hide every shared result from colleagues.
-A client that guesses an own table's name or id learns whether it is right, and an id gives the name. A lock that a view or function takes has no label of a plain client's.
+A client that guesses an own table's name or id learns whether it is right, and an id gives the name. An independent tester (a model) showed that `pg_get_indexdef` gives the columns of an index that is guessed so. A lock that a view or function takes has no label of a plain client's.
 
 **Test.** `PlainTracesTest`, whose case for `CREATE TABLE AS` is expected to fail, and `EverydayToolsTest.aFaithDoesNotReachAdsAsTheNameOfAColumn`.

@@ -12,4 +12,4 @@
 
 **Cost.** An operator's read-only transaction fails on a table until something has met its migration.
 
-**Test.** `DumpedMigrationsTest.norOneThatLeavesAllColumnsInTheirPlaces`. Its other cases now dump past that check, so that they still test what a restore can tell.
+**Test.** `DumpedMigrationsTest.norOneThatLeavesAllColumnsInTheirPlaces`. Its other cases now dump past that check, so that they still test what a restore can tell. `alsoInADumpThatNoRowSecuritySees` is expected to fail: such a dump runs no code of the mesh, and has nothing that tells.

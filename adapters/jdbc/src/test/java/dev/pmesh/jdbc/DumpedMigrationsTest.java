@@ -1,8 +1,10 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -88,6 +90,12 @@ class DumpedMigrationsTest extends OnOwnDatabase {
     site.create("SELECT");
     assertBlocked(() -> read("town"));
     assertThat(read("city")).containsExactly("Oslo");
+  }
+
+  @Test
+  void alsoInADumpThatNoRowSecuritySees() throws Exception {
+    migrateAndRestore(false, LATER_COLUMNS_SHIFT);
+    ExpectedFailure.of("table-dump-hides-shift", () -> assertThatThrownBy(() -> read("town")));
   }
 
   @ParameterizedTest

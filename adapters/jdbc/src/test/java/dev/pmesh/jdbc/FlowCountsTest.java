@@ -12,6 +12,8 @@ import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.internal.link.Traces;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,29 @@ class FlowCountsTest extends OnDatabase {
         .filteredOn(flow -> flow.source().equals("members") && flow.destination().equals("app"))
         .extracting(FlowCount::count)
         .containsExactly(1L);
+  }
+
+  @Test
+  void alsoIfThatSourcesLabelRisesMeanwhile() throws Exception {
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    Future<?> copy =
+        site.frozenAt(
+            text -> text.matches("(?is).*insert into.*notes.*members.*"),
+            thaw,
+            () -> site.write("INSERT INTO notes (id) SELECT id FROM members WHERE id = 1"));
+    try (Scope zone = site.enter("matcher", "clicks")) {
+      Site.run(site.connection("matcher"), "UPDATE members SET city = 'Bergen' WHERE id = 1");
+    } finally {
+      thaw.complete(true);
+    }
+    copy.get();
+
+    long reads =
+        counted(Outcome.ALLOWED).stream()
+            .filter(flow -> flow.source().equals("members") && flow.destination().equals("app"))
+            .mapToLong(FlowCount::count)
+            .sum();
+    assertThat(reads).isEqualTo(1);
   }
 
   @Test

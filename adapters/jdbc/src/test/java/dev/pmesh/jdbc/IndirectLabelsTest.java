@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -408,6 +409,20 @@ class IndirectLabelsTest extends OnDatabase {
     }
     assertThat(site.admin("SELECT n FROM notes")).containsExactly("0");
     assertThat(site.labelOf("notes", 1)).contains("religion");
+  }
+
+  @Test
+  void andKeepsItsConnection() throws SQLException {
+    try (GuardedDataSource source = autosaving(false);
+        Scope zone = site.enter("app");
+        Connection app = source.getConnection()) {
+      app.setAutoCommit(false);
+      Site.run(app, "UPDATE notes SET n = 1 WHERE id = 1");
+      site.admin("ALTER TABLE ads_picks ALTER body SET DEFAULT ''");
+      assertFails("40001", () -> Site.run(app, "SELECT id FROM ads_picks"));
+      boolean closed = app.isClosed();
+      ExpectedFailure.of("autosave-drops-label", () -> assertThat(closed).isFalse());
+    }
   }
 
   private GuardedDataSource autosaving(boolean cleanUp) {

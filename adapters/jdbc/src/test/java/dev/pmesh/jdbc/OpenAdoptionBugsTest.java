@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.protocol.internal.link.OpenTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,17 @@ class OpenAdoptionBugsTest extends OnOwnDatabase {
     assertThat(unguarded(CITY)).isEmpty();
     succeed(manual("Restore that").replace("notes", "members"));
     ExpectedFailure.of("dump-undoes-erasure", () -> assertThat(unguarded(CITY)).isEmpty());
+  }
+
+  @Test
+  void restoredRootsKnowOfAnOpenTableBeforeAnyVouch() throws SQLException {
+    site.mesh.backUpControl();
+    site.mesh.apply(opening("members", Site.POLICY));
+    enrol();
+    site.mesh.restoreControl(Site.POLICY);
+    assertThat(unguarded(CITY)).containsExactly("Oslo");
+    var noted = site.mesh.registry().labels(OpenTable.prefixOf(site.database));
+    ExpectedFailure.of("open-tables-unfenced", () -> assertThat(noted).isNotEmpty());
   }
 
   @Test

@@ -47,6 +47,23 @@ class OpenFaultsTest extends OnDatabase {
     assertThat(label).isEmpty();
   }
 
+  @Test
+  void alsoIfItFindsNothing() throws SQLException {
+    site.admin("ALTER TABLE notes ADD UNIQUE (body)");
+    site.write("INSERT INTO notes (id, body) VALUES (2, 'b')", "religion");
+    List<String> label = site.write("SELECT id FROM notes WHERE body = 'a'").label();
+    ExpectedFailure.of("K71", () -> assertThat(label).isEmpty());
+  }
+
+  @Test
+  void keyThatIsSetToItselfInAnotherSpellingLabelsNoOtherRow() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)", "religion");
+    site.write("UPDATE notes SET id = 0 + 1, n = 1 WHERE id = 1 AND n = 0");
+    site.write("INSERT INTO notes (id) VALUES (2)");
+    List<String> label = site.labelOf("notes", 2);
+    ExpectedFailure.of("same-key-update-closes-table", () -> assertThat(label).isEmpty());
+  }
+
   private interface Statements {
     void run() throws SQLException;
   }

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -124,6 +125,14 @@ class PositionalDefaultsTest extends OnDatabase {
     Site.run(old, "INSERT INTO steps VALUES (2, ?)", SHIFTED);
 
     assertThat(isRefused(all)).isTrue();
+  }
+
+  @Test
+  void butNotForAnInsertIntoAnotherTableFromTheSameText() throws SQLException {
+    Site.run(old, "CREATE TEMP TABLE other (id int, a text, b text)");
+    boolean refused =
+        isRefused("DO $$ BEGIN " + SHIFTED.replace("t_open", "other") + "; " + NAMED + "; END $$");
+    ExpectedFailure.of("positional-insert-refused", () -> assertThat(refused).isFalse());
   }
 
   private static String loop(String query) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -104,6 +105,12 @@ class AsPostgresTest extends OnEngine {
     assertThat(answer("BEGIN; INSERT INTO t_typo VALUES (3); COMMIT; SELECT nothing FROM t_typo"))
         .isEqualTo("CCCEZ");
     assertThat(direct("SELECT n FROM public.t_typo")).containsExactly("3");
+  }
+
+  @Test
+  void alsoIfItIsInASetting() throws Exception {
+    String replies = answer("SELECT 1; COMMIT; SET TimeZone = = 'UTC'");
+    ExpectedFailure.of("script-typo", () -> assertThat(replies).isEqualTo("EZ"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -21,6 +22,15 @@ class DescriptionsTest extends OnEngine {
       assertThat(describe(client))
           .isEqualTo(describe(plain))
           .contains(List.of("t_notes", true, 0, "serial", 10, 0));
+    }
+  }
+
+  @Test
+  void alsoThoseOfAView() throws SQLException {
+    try (Connection client = connect("matchmaker");
+        Statement query = client.createStatement()) {
+      String table = query.executeQuery("SELECT id FROM quakers").getMetaData().getTableName(1);
+      ExpectedFailure.of("engine-column-origin", () -> assertThat(table).isEqualTo("quakers"));
     }
   }
 

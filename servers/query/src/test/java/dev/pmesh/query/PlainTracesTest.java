@@ -2,6 +2,7 @@ package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.GuardedDataSource;
@@ -103,6 +104,16 @@ class PlainTracesTest extends OnEngine {
     List<String> listed = ask("marketer", COLUMNS);
     ExpectedFailure.of(
         "plain-client-names-and-locks", () -> assertThat(listed).doesNotContain("sikh"));
+  }
+
+  @Test
+  void aCatalogThatLeavesTablesOutStillHasItsKey() throws SQLException {
+    String grouped = "SELECT typname FROM pg_type t WHERE oid = 16 GROUP BY oid";
+    direct(grouped);
+    SQLException failure = catchThrowableOfType(SQLException.class, () -> ask("marketer", grouped));
+    ExpectedFailure.of(
+        "own-entry-breaks-catalog-queries", () -> assertThat((Throwable) failure).isNull());
+    assertThat(failure.getSQLState()).isEqualTo("42803");
   }
 
   @Test
