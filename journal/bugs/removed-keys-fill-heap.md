@@ -18,6 +18,8 @@
 
 Whether a key is absent is read from the map's bins by hash code, so no code of a key runs and two keys with one hash code keep their stamp.
 
+**Missed at first.** A public `computeIfAbsent` was raised by the key's own stamp before it added the key, and so passed for a labelled writer. An independent tester (a model) showed the leak (swept-key-loses-label). A stamp that raises a reader now stays.
+
 **Not taken.** To drop a key that one request added and then removed under a higher label: `add(ad)` for all, and `remove(ad)` by faith, would leak. To have a reader look twice: it blocks needlessly when a public key changes in between.
 
 **Cost.** Only a map that has lost over half of its stamped keys is tracked. Its writes by key take a lock twice more. Each `ConcurrentHashMap.get`, and each add to a hash map, has one more test of the object's header.

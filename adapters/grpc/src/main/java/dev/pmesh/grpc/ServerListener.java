@@ -210,7 +210,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
       return false;
     }
     Denial denial = caller.receive(zone, name(), sealed);
-    Arrivals.label(denial == null ? zone.label() : null);
+    Arrivals.serveIn(denial == null ? zone : null);
     if (denial != null) {
       replies.stop(denial);
     }

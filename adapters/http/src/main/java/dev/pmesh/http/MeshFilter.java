@@ -150,7 +150,7 @@ public final class MeshFilter extends HttpFilter {
     }
     Peer known = caller(request);
     if (known == null || (known.plain() && isFromAnEnforcer(request))) {
-      Arrivals.label(null);
+      Arrivals.serveIn(null);
       return null;
     }
     Peer caller = known.sending(name -> Collections.list(request.getHeaders(name)));
@@ -170,7 +170,7 @@ public final class MeshFilter extends HttpFilter {
                     Direction.REQUEST,
                     Collections.list(request.getHeaders(MeshHeaders.LABEL)),
                     frames));
-    Arrivals.label(denial == null ? zone.label() : null);
+    Arrivals.serveIn(denial == null ? zone : null);
     Admission admission = new Admission(caller, headers, zone, frames != null, denial);
     request.setAttribute(Admission.class.getName(), admission);
     return admission;

@@ -49,7 +49,7 @@ public final class WeavingAgent extends JavaAgent {
   public void entered(Zone zone) {
     HeapBarriers.follow(zone.gate());
     CacheLibrary.entered(zone);
-    Arrivals.label(zone.label());
+    Arrivals.serveIn(zone);
   }
 
   @Override

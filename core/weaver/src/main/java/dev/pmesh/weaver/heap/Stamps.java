@@ -17,7 +17,20 @@ final class Stamps {
 
   static @Nullable Stamp ofKey(Object map, @Nullable Object key) {
     Cell cell = Cells.find(map);
-    return cell == null ? null : ofOneKey(cell.ofKey(Objects.hashCode(key)));
+    return cell == null ? null : ofOneKey(read(cell, Objects.hashCode(key)));
+  }
+
+  /** A reader that the stamp raises may go on to add the key, as it would have done without it. */
+  private static @Nullable Stamp read(Cell cell, int key) {
+    Stamp stamp = cell.ofKey(key);
+    if (stamp != null && cell.churn != null) {
+      cell.willAdd(key, ownLabel());
+    }
+    return stamp;
+  }
+
+  private static Label ownLabel() {
+    return Objects.requireNonNullElse(Actor.labelOfWrites(Custody.peekZone()), Label.PUBLIC);
   }
 
   /** As {@link #ofKey}, for a call that began in this round, and that no visit protects. */
@@ -27,7 +40,7 @@ final class Stamps {
       return null;
     }
     int hash = Objects.hashCode(key);
-    Stamp kept = cell.ofKey(hash);
+    Stamp kept = read(cell, hash);
     Churn churn = cell.churn;
     return ofOneKey(churn == null ? kept : Stamp.both(kept, churn.dropped(cell, hash, round)));
   }
@@ -76,8 +89,7 @@ final class Stamps {
   static void willAdd(Object map, @Nullable Object key) {
     Cell cell = Cells.find(map);
     if (cell != null && cell.churn != null) {
-      Label label = Actor.labelOfWrites(Custody.peekZone());
-      cell.willAdd(Objects.hashCode(key), label == null ? Label.PUBLIC : label);
+      cell.willAdd(Objects.hashCode(key), ownLabel());
     }
   }
 

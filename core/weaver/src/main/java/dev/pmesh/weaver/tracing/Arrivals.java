@@ -3,6 +3,7 @@ package dev.pmesh.weaver.tracing;
 import com.google.common.collect.MapMaker;
 import com.google.common.reflect.TypeToken;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.marks.Mark;
@@ -18,15 +19,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Arrivals {
   private static final Set<String> KINDS = Set.of("SERVER", "CONSUMER");
-  private static final Map<Object, State> SPANS = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, Arrival> SPANS = new MapMaker().weakKeys().makeMap();
 
   /** For each class of spans, the {@code Span.current} of its copy of the API. */
   private static final Map<Class<?>, Method> CURRENT = new ConcurrentHashMap<>();
 
-  private enum State {
-    UNREAD,
-    LABELLED,
-    TURNED_AWAY
+  private static final class Arrival {
+    /** A zone is here once, however many messages it takes in. */
+    final Set<Object> sources = ConcurrentHashMap.newKeySet();
+
+    volatile boolean denied;
   }
 
   private Arrivals() {}
@@ -40,16 +42,30 @@ public final class Arrivals {
    * What this thread is taking in has this label, or with null was denied before that was known.
    */
   public static void label(@Nullable Label label) {
+    note(label);
+  }
+
+  /**
+   * The same for a request that is served in this zone. Its span has the zone's last label, since a
+   * route that is entered later may say what the request's own input holds.
+   */
+  public static void serveIn(@Nullable Zone zone) {
+    note(zone);
+  }
+
+  private static void note(@Nullable Object source) {
     if (!areTraced()) {
       return;
     }
     for (Method current : CURRENT.values()) {
-      Object span = call(current);
-      if (label == null) {
-        SPANS.replace(span, State.TURNED_AWAY);
-      } else if (SPANS.containsKey(span)) {
-        Mark.of(span).join(label);
-        SPANS.replace(span, State.UNREAD, State.LABELLED);
+      Arrival arrival = SPANS.get(call(current));
+      if (arrival == null) {
+        continue;
+      }
+      if (source == null) {
+        arrival.denied = true;
+      } else {
+        arrival.sources.add(source);
       }
     }
   }
@@ -57,12 +73,20 @@ public final class Arrivals {
   static void started(Object span, String kind) {
     if (Exits.lastGate() != null && !Custody.peek().hasZone() && KINDS.contains(kind)) {
       CURRENT.computeIfAbsent(span.getClass(), Arrivals::currentOf);
-      SPANS.put(span, State.UNREAD);
+      SPANS.put(span, new Arrival());
     }
   }
 
-  static boolean isWithheld(Object span) {
-    return areTraced() && SPANS.getOrDefault(span, State.LABELLED) != State.LABELLED;
+  /** The span is about to end. Gives it its labels, and says whether it may. */
+  static boolean mayEnd(Object span) {
+    Arrival arrival = areTraced() ? SPANS.get(span) : null;
+    if (arrival == null) {
+      return true;
+    }
+    for (Object source : arrival.sources) {
+      Mark.of(span).join(source instanceof Zone zone ? zone.label() : (Label) source);
+    }
+    return !arrival.denied && !arrival.sources.isEmpty();
   }
 
   /** OpenTelemetry's agent has the API under another package. */

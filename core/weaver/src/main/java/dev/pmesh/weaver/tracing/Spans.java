@@ -136,7 +136,7 @@ public final class Spans implements Weaving {
   static final class Withhold {
     @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
     static boolean enter(@Advice.This Object span) {
-      return Arrivals.isWithheld(span);
+      return !Arrivals.mayEnd(span);
     }
   }
 

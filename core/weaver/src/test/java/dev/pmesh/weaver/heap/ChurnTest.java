@@ -117,6 +117,9 @@ class ChurnTest extends PlacesFixture {
       request(() -> map.put("Aa", readReligion()));
       map.put("was public", "");
       request(() -> map.put("had less", ""));
+      request(() -> map.remove(readReligion()));
+      request(() -> map.computeIfAbsent("a faith", key -> "for " + map.getClass()));
+      request(() -> map.remove(readReligion()));
       request(() -> map.put("public meanwhile", readReligion()));
       map.put("public meanwhile", "");
       request(
@@ -127,7 +130,7 @@ class ChurnTest extends PlacesFixture {
           });
       churn(map);
       assertHasForgotten(map);
-      for (String key : List.of("Aa", "was public", "had less", "public meanwhile")) {
+      for (String key : List.of("Aa", "a faith", "was public", "had less", "public meanwhile")) {
         assertRaises(() -> assertThat(map.containsKey(key)).isEqualTo(key.equals("Aa")));
       }
     }

@@ -8,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import com.sun.net.httpserver.HttpServer;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
@@ -93,6 +94,14 @@ class CollectorTest {
             "open", () -> Arrivals.label(Label.PUBLIC),
             "faith", () -> app.enforcer.enter("faith").close(),
             "nearby", () -> app.enforcer.enter("nearby").close(),
+            "later",
+                () -> {
+                  Zone admitted = app.enforcer.gate().open(Label.PUBLIC, "a caller", null);
+                  Arrivals.serveIn(admitted);
+                  try (Scope filter = admitted.bind()) {
+                    app.enforcer.enter("faith").close();
+                  }
+                },
             "denied",
                 () -> {
                   app.enforcer.enter("home").close();
@@ -121,6 +130,24 @@ class CollectorTest {
     }
     collector.toHandle().destroy();
     assertThat(arrived.lines()).containsExactlyInAnyOrder("open", "nearby", "open", "nearby");
+  }
+
+  @Test
+  void aServerSpanThatIsMadeCurrentOnlyInsideItsZone() {
+    var batches = BatchSpanProcessor.builder(exporter()).setScheduleDelay(Duration.ofDays(1));
+    try (var tracing = SdkTracerProvider.builder().addSpanProcessor(batches.build()).build()) {
+      Span span =
+          tracing.get("server").spanBuilder("<<home>>").setSpanKind(SpanKind.SERVER).startSpan();
+      try (Scope request = app.enforcer.enter("home");
+          var current = span.makeCurrent()) {
+        assertThat(span.isRecording()).isTrue();
+      }
+      span.end();
+      tracing.shutdown().join(1, TimeUnit.MINUTES);
+    }
+    collector.toHandle().destroy();
+    List<String> names = arrived.lines().toList();
+    ExpectedFailure.of("hand-made-span-dropped", () -> assertThat(names).contains("home"));
   }
 
   @Test
