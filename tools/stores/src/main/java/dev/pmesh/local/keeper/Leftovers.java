@@ -17,20 +17,30 @@ import java.util.regex.Pattern;
  * They come with backups and go on to every copy, where only the keeper may decide that.
  */
 final class Leftovers {
+  private static final String FILE = "postgresql.auto.conf";
+  private static final String SIGNAL = "recovery.signal";
   private static final String OF_RECOVERY = "recovery_target|restore_command|recovery_end_command";
   private static final String OF_REPLICATION =
       "primary_|synchronous_standby_names|recovery_min_apply_delay|promote_trigger_file|hot_standby\\b";
 
   private Leftovers() {}
 
-  static void removeFrom(Path data) throws IOException {
-    Path file = data.resolve("postgresql.auto.conf");
-    List<String> lines = Files.readAllLines(file, ISO_8859_1);
-    if (Files.exists(data.resolve("recovery.signal"))
-        && lines.stream().anyMatch(sets(OF_RECOVERY))) {
+  /** For a folder that was put there. PostgreSQL leaves the signal in one that keepers have run. */
+  static void requireNoRecoveryIn(Path data) throws IOException {
+    if (Files.exists(data.resolve(SIGNAL))
+        && Files.readAllLines(data.resolve(FILE), ISO_8859_1).stream()
+            .anyMatch(sets(OF_RECOVERY))) {
       throw new IOException(
-          data + " is in a point-in-time recovery. First finish that on a server with no keeper");
+          ("%s is in a point-in-time recovery. First finish that on a server with no keeper, or"
+                  + " delete %s if it is over")
+              .formatted(data, SIGNAL));
     }
+  }
+
+  static void removeFrom(Path data) throws IOException {
+    Files.deleteIfExists(data.resolve(SIGNAL));
+    Path file = data.resolve(FILE);
+    List<String> lines = Files.readAllLines(file, ISO_8859_1);
     List<String> kept =
         lines.stream().filter(sets(OF_RECOVERY + "|" + OF_REPLICATION).negate()).toList();
     if (!kept.equals(lines)) {

@@ -111,6 +111,9 @@ final class Replica {
     } else if (!server.wasStarted()) {
       allegiance.setReady(false);
       try {
+        if (!ledger.folder().equals(folder())) {
+          Leftovers.requireNoRecoveryIn(node.data());
+        }
         server.start(Map.of());
       } catch (IOException e) {
         failedStarts++;

@@ -47,4 +47,18 @@ class RecoveredBackupTest extends Failovers {
     write(without(restored));
     assertThat(run(primary(without(restored)), "SHOW work_mem")).isEqualTo("5MB");
   }
+
+  @Test
+  void aSignalThatAnEarlierReleaseLeftStopsNoCopy() throws Exception {
+    nodes.parallelStream().forEach(node -> node.keeper().stop());
+    for (Node node : nodes) {
+      Path data = node.server().data();
+      Files.createFile(data.resolve("recovery.signal"));
+      Files.write(
+          data.resolve("postgresql.auto.conf"), List.of("restore_command = 'false'"), APPEND);
+    }
+    nodes.forEach(node -> node.keeper().start());
+    awaitServing(nodes);
+    write(nodes);
+  }
 }
