@@ -9,4 +9,6 @@ A guard that labels rows after a rollback did so on a connection of its own, and
 
 **Cost.** A commit of the roots for each load. With three copies, one more round trip in each such transaction.
 
-**Tests.** `RollbackRecoveryTest.aRollbackToBeforeAnOperatorsLoadIsFoundOutThoughAnOperatorVouches` and `LastSecondTest.labelsThatARollbackLeavesAreWitnessedToo`.
+**Tests.** `RollbackRecoveryTest.aRollbackToBeforeAnOperatorsLoadIsFoundOutThoughAnOperatorVouches` and `WitnessedLabelsTest.labelsThatARollbackLeavesAreWitnessedToo`.
+
+The second failed whenever it ran after `LastSecondTest` in one JVM. I took that for a race with the guard's 1.5 s. In fact its zone had `religion` before it read the row, so no label was owed. Where that label had stuck was not traced.

@@ -1,6 +1,5 @@
 package dev.pmesh.cli.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.cluster.Place;
@@ -43,19 +42,5 @@ class LastSecondTest extends SiteWithNotes {
     pmesh(0, "sql", "vouch", "--rolled-back");
     run("app", "browse", "SELECT id FROM notes WHERE id = 1");
     assertThatThrownBy(() -> read(1)).isInstanceOf(BlockedException.class);
-  }
-
-  @Test
-  void labelsThatARollbackLeavesAreWitnessedToo() throws Exception {
-    List<Place> copies = cluster.places(Kind.DATABASE);
-    try (Client writer = new Client("app")) {
-      cutPowerAfter(writer::rollBackOnASecret);
-    }
-    kill(copies);
-    start(copies);
-    cluster.awaitReady();
-    // The copies have that commit, so nothing is in doubt.
-    eventually(() -> assertThatThrownBy(() -> read(1)).isInstanceOf(BlockedException.class));
-    assertThat(pmesh(0, "sql", "vouch")).contains("Nothing is in doubt");
   }
 }

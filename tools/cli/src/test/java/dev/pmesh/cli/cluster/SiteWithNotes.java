@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -116,7 +117,9 @@ abstract class SiteWithNotes extends WholeSite {
           Scope zone = enforcer.enter("browse")) {
         guarded.setAutoCommit(false);
         statement.execute("UPDATE notes SET text = 'new' WHERE id = 1");
+        Label before = zone.zone().label();
         assertThat(statement.executeQuery("SELECT id FROM notes WHERE id = 2").next()).isTrue();
+        assertThat(zone.zone().label()).isNotEqualTo(before);
         guarded.rollback();
       }
     }
