@@ -54,12 +54,11 @@ abstract class OnDatabase {
    * Asserts the same of a timeout or a conflict, which comes as a refusal so that it is retried.
    */
   void assertWithheld(ThrowingCallable work) {
-    int before = site.mesh.audit().size();
     RefusedException refused = catchThrowableOfType(RefusedException.class, work);
     assertThat(refused).as("a refusal").isNotNull();
     assertThat(refused.reason()).isEqualTo(RefusedException.Reason.CONTENDED);
-    assertThat(site.mesh.audit().stream().skip(before))
-        .anyMatch(event -> event.kind() == AuditEvent.Kind.BLOCK);
+    String id = refused.getMessage().replaceFirst("(?s).*pmesh why ([^']+)'.*", "$1");
+    assertThat(site.mesh.audit(id).map(AuditEvent::kind)).contains(AuditEvent.Kind.BLOCK);
   }
 
   static void assertFails(String state, ThrowingCallable work) {

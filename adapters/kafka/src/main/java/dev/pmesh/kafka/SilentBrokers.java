@@ -15,6 +15,7 @@ import java.util.Map;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -119,13 +120,11 @@ public final class SilentBrokers {
 
   private static void insertInto(
       Object owner, int patienceMillis, @Nullable PromptPartitions places) {
+    var client = (KafkaClient) read(owner, "client");
     SilentBrokers watch =
-        new SilentBrokers(
-            (KafkaClient) read(owner, "client"),
-            (Metadata) read(owner, "metadata"),
-            patienceMillis,
-            places);
-    watch.stepOut = owner instanceof Sender ? watch.bootstrap.reachInside() : null;
+        new SilentBrokers(client, (Metadata) read(owner, "metadata"), patienceMillis, places);
+    boolean bare = owner instanceof Sender && client instanceof NetworkClient;
+    watch.stepOut = bare ? watch.bootstrap.reachInside() : null;
     Object watched =
         Proxy.newProxyInstance(
             KafkaClient.class.getClassLoader(),

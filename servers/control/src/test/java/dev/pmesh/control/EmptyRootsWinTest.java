@@ -28,6 +28,24 @@ class EmptyRootsWinTest extends Restores {
   }
 
   @Test
+  void theRealRootsWaitForAResumeOnceTheirWardenHasServedOthers() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      bringBackOneRealDisk(plane, plane::start);
+
+      plane.roots.forEach(root -> plane.node(root).kill());
+      plane.roots.forEach(plane::start);
+      await()
+          .atMost(Plane.LONG)
+          .ignoreExceptions()
+          .until(() -> plane.admin.status().getSuspended());
+      resume(plane);
+      Enforcer gateway = plane.enforcer("gateway");
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  @Test
   void aResumeChoosesTheNewControlPlane() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       bringBackOneRealDisk(plane, plane::start);

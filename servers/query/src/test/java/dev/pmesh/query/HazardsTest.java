@@ -169,6 +169,9 @@ class HazardsTest extends OnEngine {
               () ->
                   direct("SELECT 1 FROM pg_locks WHERE relation = 'public.members'::regclass")
                       .isEmpty());
+      if (stuck) {
+        await().atMost(PATIENCE).until(() -> !engineWaitsForAClient());
+      }
       assertThat(ads.drainUntilCutOrBlocked()).isLessThan(64 << 20);
     }
   }

@@ -158,7 +158,7 @@ final class Restore {
     if (!view.grants()) {
       // A warden that the lost roots awaited may show its position to empty ones.
       if (view.suspended()
-          && version > 0
+          && (version > 0 || !mesh.witnessed)
           && (resumed || !rolledBack)
           && !suspensions.contains(view.directory().getRestored())) {
         mesh.world.fail("no recovery: the roots suspended service, with at most one disk lost");

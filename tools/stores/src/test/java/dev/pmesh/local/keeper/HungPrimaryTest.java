@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 /** A primary whose server hangs or dies, while its keeper runs on. */
 class HungPrimaryTest extends Failovers {
   private static final String BACK_ALONE = "(?s)Restarting the server.*No primary can be chosen by";
+  private static final String LAST_STEP =
+      "SELECT max(query_start)::text FROM pg_stat_activity WHERE query LIKE 'SELECT setval%'";
 
   @Test
   void itsDiskIsInDoubtUntilItHasMetTheOthers() throws Exception {
@@ -49,6 +51,10 @@ class HungPrimaryTest extends Failovers {
     eventually(() -> waits(log) == 1 || Files.readString(log).contains("Restarting the server"));
     assertThat(log).content().doesNotContain("Restarting the server");
     write(without(away));
+    for (int steps = 0; steps < 2; steps++) {
+      String before = run(first, LAST_STEP);
+      eventually(() -> !run(first, LAST_STEP).equals(before));
+    }
 
     // Nobody wakes these, so they stand for a disk that never comes back.
     first
