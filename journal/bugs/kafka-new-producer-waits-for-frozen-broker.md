@@ -11,6 +11,9 @@
 **Fix.** The network client is not safe for threads, so `leftBy` cannot close the connection itself. It wraps that client's metadata updater, which each poll calls on the sender's thread, and so tries the other addresses from inside the wait.
 That is undone at the first poll through the usual wrapper, so later sends pay nothing. A first send can still wait the second after which the others are tried.
 
+**That fix missed a case,** and its own test then hung for good in a full run. The sender's first poll can reach the broker that answers, and only then does it begin to wait for a silent address. The brokers were known before any look, so nothing ended that wait.
+And a poll that had closed the connection could still sleep for minutes. Now each poll from inside leaves all addresses once the brokers are known, and takes at most 0.1 s. `theWaitForASilentAddressEndsIfTheBrokersAreAlreadyKnown` shows it.
+
 **Not explained.** In the repeat, the very first producer took 31 s, and a sender was seen in the pause between retries of a request. That may be another cause, such as a broker that has no block of producer ids yet and asks the frozen node for one.
 
 **Tests.** `SilentBootstrapTest.soDoesOneThatAlreadyWaitsForItsId`, which was expected to fail, and `oneThatAlreadyWaitsForItsIdSendsThroughTheBrokerThatAnswers`.

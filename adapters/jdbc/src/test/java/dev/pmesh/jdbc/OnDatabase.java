@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.AuditId;
 import java.io.IOException;
 import java.sql.SQLException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -58,7 +59,8 @@ abstract class OnDatabase {
     assertThat(refused).as("a refusal").isNotNull();
     assertThat(refused.reason()).isEqualTo(RefusedException.Reason.CONTENDED);
     String id = refused.getMessage().replaceFirst("(?s).*pmesh why ([^']+)'.*", "$1");
-    assertThat(site.mesh.audit(id).map(AuditEvent::kind)).contains(AuditEvent.Kind.BLOCK);
+    assertThat(site.mesh.audit(AuditId.parse(id)).map(AuditEvent::kind))
+        .contains(AuditEvent.Kind.BLOCK);
   }
 
   static void assertFails(String state, ThrowingCallable work) {

@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import static dev.pmesh.kafka.SharedBroker.READ;
 import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.admin.Calls;
@@ -124,6 +125,25 @@ class SilentBootstrapTest extends KafkaScenario {
     until(() -> connections(producer) > 0);
     var sent = SilentBrokers.leftBy(producer).send(new ProducerRecord<>(events, "a"));
     assertThat(Calls.await(sent).offset()).isZero();
+  }
+
+  @Test
+  void theWaitForASilentAddressEndsIfTheBrokersAreAlreadyKnown() throws Exception {
+    var settings =
+        KafkaSettings.reader(broker.credentials(Role.OPERATOR, "test"), broker.bootstrap());
+    settings.putAll(PATIENT);
+    var consumer = closing(new KafkaConsumer<>(settings, READ, READ));
+    Node known = consumer.partitionsFor(events).get(0).leader();
+    var client = (KafkaClient) ClientFields.read(consumer, "delegate", "client", "client");
+    var socket = closing(new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
+    Node silent = new Node(-7, "127.0.0.1", socket.getLocalPort());
+    var cluster = new Cluster("queue", List.of(known), List.of(), Set.of(), Set.of());
+
+    Runnable stepOut = new SilentBootstrap(client, () -> cluster).reachInside();
+    assertThatIOException()
+        .isThrownBy(() -> NetworkClientUtils.awaitReady(client, silent, Time.SYSTEM, 60_000));
+    assertThat(NetworkClientUtils.awaitReady(client, known, Time.SYSTEM, 60_000)).isTrue();
+    stepOut.run();
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.KafkaClient;
@@ -82,11 +83,28 @@ public final class SilentBootstrap {
               if (!method.getName().equals("maybeUpdate")) {
                 return call(method, updater, args);
               }
-              long timeout = beforePoll(Long.MAX_VALUE, (long) args[0]);
+              if (knowsBrokers(known.get())) {
+                leaveAddresses();
+              }
+              long timeout = beforePoll(LOOK_MILLIS, (long) args[0]);
               return Math.min(timeout, updater.maybeUpdate((long) args[0]));
             }));
     client.wakeup();
     return () -> ClientFields.write(client, UPDATER, updater);
+  }
+
+  /** The thread may be waiting for one, although another answered before this ever looked. */
+  private void leaveAddresses() {
+    var tried = (Map<?, ?>) read(client, "connectionStates", "nodeState");
+    tried.keySet().stream()
+        .map(String::valueOf)
+        .filter(id -> id.startsWith("-"))
+        .toList()
+        .forEach(this::leaveIfSilent);
+  }
+
+  private static boolean knowsBrokers(Cluster cluster) {
+    return !cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty();
   }
 
   private static @Nullable Object call(Method method, Object on, Object[] args) throws Throwable {
@@ -100,7 +118,7 @@ public final class SilentBootstrap {
   /** Gives how long the poll may take. */
   public long beforePoll(long timeout, long now) {
     Cluster cluster = known.get();
-    if (!cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty()) {
+    if (knowsBrokers(cluster)) {
       sinceMillis = NEVER;
       // Another may have answered between two looks.
       if (!unready.isEmpty()) {
