@@ -59,7 +59,7 @@ An independent tester (a model) **read these changes and did not run them**, up 
 
 ## From 97e2d5a7 on
 
-An independent tester (a model) **read these changes and did not run them**, up to 8681e78c. It also read the new test classes, for races and for tests that assert nothing, and found none of the latter. The remedies are untried.
+An independent tester (a model) **read these changes and did not run them**, up to 8681e78c. It also read the new test classes, for races and for tests that assert nothing, and found none of the latter. The remedies for `HazardsTest`, `EmptyRootsWinTest`, `Restore`, `assertWithheld` and `HungPrimaryTest` were applied as proposed, and not checked again. Those for the stand-in's checker and the dead process are still to do.
 
 | Change | Commit | Verdict | Why | To give the strictness back |
 | --- | --- | --- | --- | --- |

@@ -51,3 +51,11 @@ After the second group of fixes, 135fd41f and 9eee8b5f ran in turn in the same w
 | Violations; needless blocks | 0; 0 | 0; 0 |
 
 All the fixes together take about 5% more CPU, by the medians. The tax is worse in every run, though within each run's error.
+
+After the third group, 135fd41f and 8681e78c ran in turn. My filter cut each report's totals off, so this has only each turn's p99, and no verdict. The second turn has a tightening. In the new code's last run the host withheld 4.6% of the cores, and one turn failed over 1% of its requests.
+
+| Guarded p99 of five turns, ms | 135fd41f | 8681e78c |
+| --- | --- | --- |
+| Run 1 | 62, 93, 59, 60, 68 | 56, 85, 53, 59, 62 |
+| Run 2 | 58, 81, 57, 59, 59 | 53, 104, 52, 56, 54 |
+| Run 3 | 59, 69, 56, 58, 53 | 55, 99, 54, unbounded, 64 |
