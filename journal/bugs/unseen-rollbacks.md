@@ -48,7 +48,7 @@ The consumers that write rows fell behind for good, so it cannot carry the job a
 I had hoped to make only the commits wait that raise a label. That is not rare: 554 of the 1,895 rows that a short run of the main job wrote had risen. Nor is it sound. A second writer finds the label already raised by a first whose token is still to come, waits for nothing, and is acknowledged.
 
 **Doubt after each crash of two or three copies** is one condition in `Election.lineage`. With it, `WitnessedCopiesTest.rowsComeBackByThemselvesAfterAPowerCut` fails, as a site then needs an operator.
-Reading under high-water labels in place of refusing does not help: ads lose every mixed table until the vouch, and what carriers copy meanwhile stays closed for good.
+Reading under high-water labels in place of refusing was only weighed: ads lose every mixed table until the vouch, and what carriers copy meanwhile stays closed for good.
 Sparing crashes that the roots shared would still need an operator for each power cut of a database's own machines, and would leave the likeliest rollback, that of a whole site.
 
 **So it is given up,** with rollback-outruns-writer, which only the first would close. What passes is a snapshot of at least two disks from the last second before a crash. The rows then have the values and labels of that one instant.
