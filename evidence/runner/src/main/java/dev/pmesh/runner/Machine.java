@@ -22,13 +22,24 @@ final class Machine {
   private static final List<String> OWN_NETWORK =
       List.of("unshare", "--net", "sh", "-c", "ip link set lo up && exec \"$@\"", "-");
 
+  /** A killed PostgreSQL leaves a System V segment, and none starts once a machine has 4,096. */
+  private static final List<String> OWN_SEGMENTS = List.of("unshare", "--ipc");
+
   private final Path root;
-  private final boolean hasNamespaces;
+  private final List<String> ownNetwork;
+  private final List<String> ownSegments;
 
   Machine(Path root) throws IOException, InterruptedException {
     this.root = root;
-    Process probe = new ProcessBuilder(OWN_NETWORK).redirectError(Redirect.DISCARD).start();
-    hasNamespaces = probe.waitFor() == 0;
+    ownNetwork = ifAllowed(OWN_NETWORK);
+    ownSegments = ifAllowed(OWN_SEGMENTS);
+  }
+
+  private static List<String> ifAllowed(List<String> prefix)
+      throws IOException, InterruptedException {
+    ProcessBuilder probe = new ProcessBuilder(new ArrayList<>(prefix));
+    probe.command().add("true");
+    return probe.redirectError(Redirect.DISCARD).start().waitFor() == 0 ? prefix : List.of();
   }
 
   Outcome run(Job job, boolean faults, List<String> pinning)
@@ -40,8 +51,9 @@ final class Machine {
     Files.deleteIfExists(report);
     List<String> command = new ArrayList<>(List.of("bash", "-c", TIMED, cpu.toString()));
     command.addAll(pinning);
-    if (faults && hasNamespaces) {
-      command.addAll(OWN_NETWORK);
+    command.addAll(ownSegments);
+    if (faults) {
+      command.addAll(ownNetwork);
     }
     command.addAll(job.command());
 
