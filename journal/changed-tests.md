@@ -65,7 +65,7 @@ An independent tester (a model) **read these changes and did not run them**, up 
 | --- | --- | --- | --- | --- |
 | `HazardsTest`'s client that stops reading may get a block in place of a cut | 231f0ca4 | **Weaker** | That is right for the new case, between two writes. But the stuck case takes it too, so an engine that frees its locks, and stays in its write until the client reads, passes. | Before the drain, wait until `engineWaitsForAClient` is false, if `stuck`. |
 | `EmptyRootsWinTest` brings the real root back without its warden | d8742253 | **Weaker** | The fault was changed after a failure. The changelog has the new suspension, but the old fault is no longer run, and only `KeptPositionTest` checks that rule, with no processes. | Add the case with `plane::start`. After the power cut, await the suspension, resume, and assert both verdicts. |
-| The stand-in's checker excuses a block that divides a batch | 43f411a7 | **Weaker**, slightly | Each record is still owed, but the product's own name for the rule is the only proof. A needless block of one member's work passes under it. | Excuse it in `settleDoubts`, and only if the reference is a batch of several members. |
+| The stand-in's checker excuses a block that divides a batch | 43f411a7 | Was weaker | Each record is still owed, but the product's own name for the rule is the only proof. A needless block of one member's work passed under it. It is now excused only for a batch of several members. | |
 | The simulation's `Restore` lets roots with no policy suspend | d34e3c4f | **Weaker**, slightly | The cause needs a cell, but the three older runs of the fence have none, and are excused too. | Test `version > 0` only if `mesh.witnessed`. |
 | The simulation delivers nothing for a dead process while its host is suspended | 9e9a06db | **Weaker**, slightly | The model's clock [was wrong there](simulating-losses.md), but commits that truly precede their deadline are now left out too. | Deliver them, and add what is left of the suspension to the clock's reading. |
 | Four tests of SQL expect `CONTENDED` for a timeout or conflict, and the two worlds count it as a block | de1e3226, 383662a2 | Intended; **weaker**, slightly | The changelog has the refusal. `assertBlocked` looked up the block's own record, and `assertWithheld` takes any new block. | Look up the id that follows `pmesh why` in the message. |

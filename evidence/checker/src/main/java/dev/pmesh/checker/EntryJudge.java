@@ -18,7 +18,12 @@ final class EntryJudge implements History {
   private static final long OBSERVATION_MICROS = 60_000_000;
 
   private record Block(
-      List<String> parties, Provenance touched, long from, long to, String reference) {}
+      List<String> parties,
+      Provenance touched,
+      long from,
+      long to,
+      String reference,
+      boolean divides) {}
 
   private record Use(String declassifier, String reference) {}
 
@@ -80,10 +85,8 @@ final class EntryJudge implements History {
       String reference) {
     tally.blocked(parties.get(0));
     requireAudited(auditId, reference);
-    var block = new Block(parties, touched, from, to, reference);
-    if (evidence.dividesBatch(auditId)) {
-      tally.count(Count.DIVIDED_BATCHES);
-    } else if (!justified(block, touched)) {
+    var block = new Block(parties, touched, from, to, reference, evidence.dividesBatch(auditId));
+    if (!justified(block, touched)) {
       doubted.add(block);
       if (doubted.size() >= MAX_DOUBTED_BLOCKS) {
         settleDoubts();
@@ -193,10 +196,15 @@ final class EntryJudge implements History {
         block -> block.touched().join(more.getOrDefault(block.reference(), Provenance.NONE));
     doubted.removeIf(block -> justified(block, all.apply(block)));
     Map<String, Evidence.Members> members =
-        consents.isEmpty() ? Map.of() : evidence.members(references());
+        consents.isEmpty() && doubted.stream().noneMatch(Block::divides)
+            ? Map.of()
+            : evidence.members(references());
     for (Block block : doubted) {
       Evidence.Members held = members.get(block.reference());
-      if (held != null && held.ids().stream().anyMatch(member -> mayHaveWithdrawn(member, block))) {
+      if (held != null && held.aggregate() && block.divides()) {
+        tally.count(Count.DIVIDED_BATCHES);
+      } else if (held != null
+          && held.ids().stream().anyMatch(member -> mayHaveWithdrawn(member, block))) {
         tally.count(held.aggregate() ? Count.BLOCKED_AGGREGATES : Count.BLOCKED_FOR_CONSENT);
       } else {
         tally.flag(

@@ -76,8 +76,9 @@ class JudgeTest {
   void onlyTheBlockThatTakesABatchApartIsExcusedForThat() throws IOException {
     history.blocked(List.of("ads"), CLICKS, "divides", 50, 51, "batch");
     history.blocked(List.of("ads"), CLICKS, "b1", 52, 53, "batch");
+    history.blocked(List.of("ads"), CLICKS, "divides", 54, 55, "one member's work");
 
-    assertThat(report().needlessBlocks()).isEqualTo(1);
+    assertThat(report().needlessBlocks()).isEqualTo(2);
     assertThat(Fixtures.judge(folder).count(Count.DIVIDED_BATCHES)).isEqualTo(1);
   }
 
