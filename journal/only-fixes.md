@@ -59,3 +59,10 @@ After the third group, 135fd41f and 8681e78c ran in turn. My filter cut each rep
 | Run 1 | 62, 93, 59, 60, 68 | 56, 85, 53, 59, 62 |
 | Run 2 | 58, 81, 57, 59, 59 | 53, 104, 52, 56, 54 |
 | Run 3 | 59, 69, 56, 58, 53 | 55, 99, 54, unbounded, 64 |
+
+A second comparison of those two commits kept the totals, but the host withheld 8 to 38% of the cores, so it shows nothing either. No run had a violation or a needless block.
+
+| Runs 1; 2; 3 | 135fd41f | 8681e78c |
+| --- | --- | --- |
+| Tax | None; 3.22; 2.10 | None; 2.82; 5.38 |
+| Guarded CPU a request, µs | 2,541; 3,269; 3,326 | 2,984; 3,280; 3,281 |
