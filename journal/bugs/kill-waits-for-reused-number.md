@@ -8,4 +8,4 @@
 
 **Fix.** `Child` waits only for a process that is still alive.
 
-**Test.** None, as a test cannot choose a process's number without a namespace of its own.
+**Test.** `ReusedNumberTest` chooses the number in a PID namespace of its own. It hung without the fix.
