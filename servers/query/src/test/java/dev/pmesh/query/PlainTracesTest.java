@@ -2,7 +2,6 @@ package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.GuardedDataSource;
@@ -106,14 +105,34 @@ class PlainTracesTest extends OnEngine {
         "plain-client-names-and-locks", () -> assertThat(listed).doesNotContain("sikh"));
   }
 
-  @Test
-  void aCatalogThatLeavesTablesOutStillHasItsKey() throws SQLException {
-    String grouped = "SELECT typname FROM pg_type t WHERE oid = 16 GROUP BY oid";
-    direct(grouped);
-    SQLException failure = catchThrowableOfType(SQLException.class, () -> ask("marketer", grouped));
-    ExpectedFailure.of(
-        "own-entry-breaks-catalog-queries", () -> assertThat((Throwable) failure).isNull());
-    assertThat(failure.getSQLState()).isEqualTo("42803");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "typname FROM pg_type t GROUP BY oid",
+        "pg_type.typname FROM pg_catalog.pg_type GROUP BY pg_type.oid",
+        "typname, tableoid, xmin FROM pg_type",
+        "t.*, t.tableoid FROM pg_namespace n, pg_type AS t WHERE n.oid = typnamespace",
+        "typname, count(*) FROM pg_type t LEFT JOIN pg_enum ON enumtypid = t.oid GROUP BY t.oid",
+        "typname FROM pg_type t RIGHT JOIN pg_am a ON true GROUP BY t.oid",
+        "typname FROM pg_am a FULL JOIN pg_type t ON t.oid = a.oid GROUP BY t.oid",
+        "typname FROM pg_am a, pg_type t FULL JOIN pg_enum e USING (oid) GROUP BY t.oid",
+        "n FROM pg_type t (id, n) GROUP BY id, n",
+        "typname FROM (TABLE pg_type) t GROUP BY typname",
+        "typname FROM ONLY pg_type GROUP BY typname",
+        "conname, c.xmin FROM pg_index i JOIN pg_constraint c ON conindid = indexrelid",
+        "indrelid::regclass FROM pg_index GROUP BY indexrelid",
+        "r, (SELECT max(conname::text) FROM pg_constraint c WHERE conrelid = r GROUP BY conrelid)"
+            + " FROM (SELECT conrelid::regclass FROM pg_constraint GROUP BY oid) s (r)"
+      })
+  void aCatalogThatLeavesTablesOutStillHasItsKeyAndSystemColumns(String query) throws SQLException {
+    List<String> all = direct("SELECT " + query);
+    assertThat(all).anyMatch(row -> row.contains("own_model_quaker"));
+    assertThat(ask("model", "SELECT " + query)).anyMatch(row -> row.contains("own_model_quaker"));
+    assertThat(ask("marketer", "SELECT " + query))
+        .noneMatch(row -> row.contains("own_model"))
+        .filteredOn(row -> row.contains("members"))
+        .hasSize((int) all.stream().filter(row -> row.contains("members")).count())
+        .isNotEmpty();
   }
 
   @Test

@@ -48,22 +48,30 @@ public record HiddenTables(List<String> hidden, String shown) {
 
   /** What the rows of a catalog must meet, or null if it needs no condition. */
   @Nullable String condition(String catalog) {
+    return condition(catalog, "");
+  }
+
+  /** The same, with a prefix for each of the catalog's columns. */
+  @Nullable String condition(String catalog, String of) {
     if (isEmpty()) {
       return null;
     } else if (BY_ID.containsKey(catalog)) {
       String ids =
           ids("c.oid || ARRAY(SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = c.oid)");
       return BY_ID.get(catalog).stream()
-          .map(column -> column + " NOT IN " + ids)
+          .map(column -> of + column + " NOT IN " + ids)
           .collect(Collectors.joining(" AND "));
     } else if (catalog.equals("pg_type")) {
-      return "oid NOT IN "
+      return of
+          + "oid NOT IN "
           + ids(
               "ARRAY[reltype, (SELECT typarray FROM pg_catalog.pg_type t WHERE t.oid = reltype)]");
     } else if (VIEWS.contains(catalog)) {
-      return "NOT " + hiding("schemaname", "tablename");
+      return "NOT " + hiding(of + "schemaname", of + "tablename");
     }
-    return STANDARD.contains(catalog) ? "NOT " + hiding("table_schema", "table_name") : null;
+    return STANDARD.contains(catalog)
+        ? "NOT " + hiding(of + "table_schema", of + "table_name")
+        : null;
   }
 
   private String ids(String ofOneTable) {

@@ -31,6 +31,7 @@ public final class SchemaQuery {
   private final Tokens tokens;
   private final HiddenTables hidden;
   private final Template template;
+  private final KeyedCatalogs keyed;
   private final Set<String> strangers = new TreeSet<>();
   private final Set<String> qualifiers = new TreeSet<>();
   private final Set<String> screens = new TreeSet<>();
@@ -40,6 +41,7 @@ public final class SchemaQuery {
     this.tokens = tokens;
     this.hidden = hidden;
     this.template = new Template(tokens);
+    this.keyed = new KeyedCatalogs(template, hidden);
     for (int at = 0; at < tokens.size(); at++) {
       if (tokens.get(at).isName()) {
         at = read(at);
@@ -55,7 +57,7 @@ public final class SchemaQuery {
       return Optional.empty();
     }
     SchemaQuery query = new SchemaQuery(tokens, HiddenTables.NONE);
-    return query.readsCatalogs || query.asksAboutTheSession()
+    return query.readsCatalogs || query.asksAboutTheSession() || query.namesGivenTypes()
         ? Optional.of(query)
         : Optional.empty();
   }
@@ -142,7 +144,7 @@ public final class SchemaQuery {
 
   private void relation(Span span, String name) {
     readsCatalogs = true;
-    if (Catalogs.hasScreen(name) || hidden.condition(name) != null) {
+    if ((Catalogs.hasScreen(name) || hidden.condition(name) != null) && !keyed.filter(span, name)) {
       screens.add(name);
       template.replace(span, Sql.quote(name));
     }
@@ -167,6 +169,13 @@ public final class SchemaQuery {
       return false;
     }
     return true;
+  }
+
+  /** As psql does for {@code \gdesc}. */
+  private boolean namesGivenTypes() {
+    return IntStream.range(0, tokens.size()).anyMatch(i -> tokens.is(i, "format_type", "("))
+        && IntStream.range(0, tokens.size())
+            .allMatch(i -> !tokens.is(i, "from") || tokens.is(i + 1, "(", "values"));
   }
 
   private boolean asksAboutTheSession() {
