@@ -66,6 +66,11 @@ public final class Analyzer {
     }
     // PL/pgSQL parses a whole block first. After EXPLAIN it takes any start for SQL.
     String text = bare.toString().replace(": =", ":=");
+    // PL/pgSQL has its own meaning for these words, so commands of the same grammar stand in.
+    text =
+        text.replaceFirst("^begin( work| transaction)?\\b", "start transaction")
+            .replaceFirst("^rollback( work| transaction)? to\\b", "release")
+            .replaceFirst("^(commit|end|rollback)\\b", "abort");
     boolean oddStart = ODD_START.matcher(text).lookingAt();
     String block = "BEGIN RETURN; " + (oddStart ? "EXPLAIN " : "") + text + "; END";
     return "DO E'" + block.replace("\\", "\\\\").replace("'", "''") + "'";

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -108,9 +107,39 @@ class AsPostgresTest extends OnEngine {
   }
 
   @Test
-  void alsoIfItIsInASetting() throws Exception {
-    String replies = answer("SELECT 1; COMMIT; SET TimeZone = = 'UTC'");
-    ExpectedFailure.of("script-typo", () -> assertThat(replies).isEqualTo("EZ"));
+  void alsoIfItIsInASettingOrATransactionStatement() throws Exception {
+    for (String typo :
+        List.of(
+            "SET TimeZone = = 'UTC'",
+            "RESET TimeZone now",
+            "BEGIN ISOLATION LEVEL SERIALISABLE",
+            "START TRANSACTON",
+            "SAVEPOINT a b",
+            "ROLLBACK TO",
+            "COMMIT NOW",
+            "DEALLOCATE")) {
+      assertThat(answer("SELECT 1; COMMIT; " + typo)).as(typo).isEqualTo("EZ");
+    }
+    assertThat(
+            answer(
+                """
+                BEGIN; COMMIT; SET TimeZone = 'UTC'; SET TIME ZONE 'UTC'; RESET ALL; DEALLOCATE ALL;
+                BEGIN WORK ISOLATION LEVEL SERIALIZABLE, READ ONLY; SAVEPOINT a; ROLLBACK TO a;
+                ROLLBACK WORK TO SAVEPOINT a; RELEASE a; END TRANSACTION; START TRANSACTION;
+                SET TRANSACTION READ ONLY; SHOW TimeZone; ABORT; BEGIN; ROLLBACK"""))
+        .doesNotContain("E");
+  }
+
+  @Test
+  void psqlDescribesAQueryWithoutRunningIt() throws Exception {
+    create("t_described (n int, price numeric(5, 2), names varchar(3)[])");
+    assertThat(psql("marketer", "SELECT *, 1 / 0 AS \"it's\" FROM t_described \\gdesc"))
+        .isEqualTo("n|integer\nprice|numeric(5,2)\nnames|character varying(3)[]\nit's|integer\n");
+    // What lets that through reaches no row.
+    String types = "SELECT format_type(t, NULL), faith FROM (VALUES (23)) v (t), ";
+    for (String table : List.of("members", "public.members")) {
+      assertThat(psql("marketer", types + table)).contains("ERROR").doesNotContain("quaker");
+    }
   }
 
   @Test

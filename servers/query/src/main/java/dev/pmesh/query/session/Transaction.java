@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Transaction {
   /** For a node that freezes. One that runs has ended a resting transaction before. */
   private static final Duration LONGEST_REST = Link.PATIENCE.plusMinutes(1);
+
+  /** A typo in one of these undoes all before it, unless a commit stands between. */
+  private static final Set<Command.Kind> OWN_KINDS =
+      Set.of(Command.Kind.TRANSACTION, Command.Kind.SETTING, Command.Kind.DEALLOCATE);
 
   private final Warehouse warehouse;
   private final String reader;
@@ -281,12 +286,16 @@ final class Transaction {
     if (lost || !(alone || commands.get(0).commits() || commands.get(0).rollsBackWholly())) {
       return false;
     }
+    boolean committed = false;
     for (Command command : commands) {
       if (command.kind() == Command.Kind.READ || command.kind() == Command.Kind.WRITE) {
         (failed ? borrow() : connection())
             .unwrap(RelayedConnection.class)
             .requireSyntax(command.sql());
+      } else if (committed && OWN_KINDS.contains(command.kind())) {
+        borrow().unwrap(RelayedConnection.class).requireSyntax(command.sql());
       }
+      committed |= command.commits();
     }
     if (alone) {
       giveBackUnused();
