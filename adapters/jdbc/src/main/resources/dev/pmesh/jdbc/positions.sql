@@ -46,6 +46,24 @@ BEGIN
     || 'GAP*' || word || 'GAP*,', 'GAP', '(?:\s|--[^\n\r]*[\n\r]|/\*.*\*/)');
 END $$;
 
+-- Takes the heads off the inserts that cannot reach a table: all relations of their name are other tables, with no rules.
+CREATE OR REPLACE FUNCTION pmesh.without_others(source text, target regclass) RETURNS text
+LANGUAGE plpgsql STABLE SET standard_conforming_strings = on AS $$
+DECLARE
+  head text[];
+BEGIN
+  FOR head IN SELECT DISTINCT regexp_matches(source COLLATE "C",
+    '(insert\s+into\s+(?:(?:\w+|"\w+")\.)?(?:(\w+)|"(\w+)")\s+values\M)', 'gi')
+  LOOP
+    IF (SELECT bool_and(relkind IN ('r', 'p') AND NOT relhasrules AND pmesh.root(oid) <> pmesh.root(target))
+      FROM pg_class WHERE relname = coalesce(lower(head[2] COLLATE "C"), head[3])::name)
+    THEN
+      source := replace(source, head[1], ' ');
+    END IF;
+  END LOOP;
+  RETURN source;
+END $$;
+
 -- If no column comes after the label's, a copy of a row may bring its label.
 CREATE OR REPLACE FUNCTION pmesh.is_shifted(target regclass, given text) RETURNS boolean
 LANGUAGE plpgsql SET standard_conforming_strings = on AS $$
@@ -71,5 +89,6 @@ BEGIN
     RETURN false;
   END IF;
   PERFORM set_config('pmesh.checked', checked, true);
-  RETURN EXISTS (SELECT FROM unnest(pmesh.running_text(context)) source WHERE source ~* pmesh.skipping(is_first));
+  RETURN EXISTS (SELECT FROM unnest(pmesh.running_text(context)) source WHERE CASE
+    WHEN source ~* pmesh.skipping(is_first) THEN pmesh.without_others(source, target) ~* pmesh.skipping(is_first) END);
 END $$;

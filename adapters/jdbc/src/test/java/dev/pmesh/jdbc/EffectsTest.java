@@ -219,6 +219,22 @@ class EffectsTest extends OnDatabase {
     assertThat(site.admin("SELECT id, remark FROM t_wide")).containsExactly("2|null");
   }
 
+  @Test
+  void aStarUnderExistsCopiesNothing() throws SQLException {
+    site.create("CREATE TABLE t_wide (id bigint, body text, n int, remark text)");
+    String insert =
+        "INSERT INTO t_wide SELECT %s WHERE NOT EXISTS (SELECT * FROM ads_picks); RETURN NULL";
+    site.admin(trigger("AFTER INSERT", insert.formatted("NEW.id, NEW.body")));
+    site.write("INSERT INTO notes VALUES (2, 'b')");
+    assertThat(site.admin("SELECT id, body, remark FROM t_wide")).containsExactly("2|b|null");
+
+    for (String row : List.of("NEW.*", "* FROM notes")) {
+      site.admin(trigger("AFTER INSERT", insert.formatted(row)));
+      assertThatThrownBy(() -> site.write("INSERT INTO notes VALUES (3, 'c')"), row)
+          .hasMessageContaining("name the columns");
+    }
+  }
+
   private static String trigger(String when, String body) {
     return """
         CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$;

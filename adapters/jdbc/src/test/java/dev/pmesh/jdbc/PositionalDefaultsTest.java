@@ -3,7 +3,6 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -130,9 +129,21 @@ class PositionalDefaultsTest extends OnDatabase {
   @Test
   void butNotForAnInsertIntoAnotherTableFromTheSameText() throws SQLException {
     Site.run(old, "CREATE TEMP TABLE other (id int, a text, b text)");
-    boolean refused =
-        isRefused("DO $$ BEGIN " + SHIFTED.replace("t_open", "other") + "; " + NAMED + "; END $$");
-    ExpectedFailure.of("positional-insert-refused", () -> assertThat(refused).isFalse());
+    Site.run(old, "CREATE VIEW door AS TABLE t_open");
+    String both = "DO $$ BEGIN %s; %s; END $$";
+    for (String name : List.of("other", "OTHER", "pg_temp.\"other\"")) {
+      String elsewhere = SHIFTED.replace("t_open", name);
+      assertThat(isRefused(both.formatted(elsewhere, NAMED))).as(name).isFalse();
+      assertThat(isRefused(both.formatted(elsewhere, SHIFTED))).as(name).isTrue();
+    }
+
+    // Each of these names may lead to the open table.
+    Site.run(old, "CREATE TEMP TABLE t_open (id int); CREATE TEMP TABLE door (id int)");
+    Site.run(old, "CREATE TEMP TABLE \"T_OPEN\" (id int)");
+    for (String name : List.of("public.t_open", "public.T_OPEN", "public.door")) {
+      assertThat(isRefused(SHIFTED.replace("t_open", name))).as(name).isTrue();
+    }
+    assertThat(site.admin("SELECT a, b FROM t_open")).hasSize(3).containsOnly("null|b");
   }
 
   private static String loop(String query) {

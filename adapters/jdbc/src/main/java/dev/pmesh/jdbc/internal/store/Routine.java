@@ -227,7 +227,7 @@ final class Routine {
       boolean listed =
           tokens.is(list, "(") && (tokens.is(list + 2, ",") || tokens.is(list + 2, ")"));
       int beforeRow = beforeRow(tokens, list, rest.to());
-      int[] stars = IntStream.range(list, rest.to()).filter(i -> expands(tokens, i)).toArray();
+      int[] stars = stars(tokens, list, rest.to());
       boolean endsWithRow = stars.length == 1 && beforeRow >= 0 && !tokens.is(stars[0] + 1, ",");
       boolean spreads = stars.length > 0 && !endsWithRow;
       writes.add(new Write(table, Kind.INSERT, Set.of(), !listed, beforeRow, spreads));
@@ -242,6 +242,16 @@ final class Routine {
     if (deletes || merges) {
       writes.add(new Write(table, Kind.DELETE, Set.of(), false, -1, false));
     }
+  }
+
+  /** Those under EXISTS give no column. */
+  private static int[] stars(Tokens tokens, int from, int to) {
+    return IntStream.iterate(
+            from,
+            at -> at < to,
+            at -> tokens.is(at, "exists", "(", "select") ? tokens.partner(at + 1) : at + 1)
+        .filter(at -> expands(tokens, at))
+        .toArray();
   }
 
   /** Whether it stands for all the columns of a row. */
