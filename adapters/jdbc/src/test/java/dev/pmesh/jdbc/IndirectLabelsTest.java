@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,6 +16,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.AutoSave;
@@ -411,18 +411,38 @@ class IndirectLabelsTest extends OnDatabase {
     assertThat(site.labelOf("notes", 1)).contains("religion");
   }
 
-  @Test
-  void andKeepsItsConnection() throws SQLException {
-    try (GuardedDataSource source = autosaving(false);
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void andKeepsItsConnection(boolean byStatement, boolean cleanUp) throws SQLException {
+    try (GuardedDataSource source = autosaving(cleanUp);
         Scope zone = site.enter("app");
         Connection app = source.getConnection()) {
-      app.setAutoCommit(false);
-      Site.run(app, "UPDATE notes SET n = 1 WHERE id = 1");
-      site.admin("ALTER TABLE ads_picks ALTER body SET DEFAULT ''");
-      assertFails("40001", () -> Site.run(app, "SELECT id FROM ads_picks"));
-      boolean closed = app.isClosed();
-      ExpectedFailure.of("autosave-drops-label", () -> assertThat(closed).isFalse());
+      app.setAutoCommit(byStatement);
+      for (String end : List.of("COMMIT", "ROLLBACK")) {
+        if (byStatement) {
+          Site.run(app, "BEGIN");
+        }
+        Site.run(app, "UPDATE notes SET n = 1 WHERE id = 1");
+        site.admin("ALTER TABLE ads_picks ALTER body SET DEFAULT '" + end + "'");
+        assertFails("40001", () -> Site.run(app, "SELECT id FROM ads_picks"));
+        // No later part of the transaction may stand without the earlier ones.
+        for (int i = 0; i < 2; i++) {
+          assertFails("25P02", () -> Site.run(app, "INSERT INTO notes (id) VALUES (2)"));
+          assertFails("25P02", () -> Site.run(app, "SELECT id FROM notes"));
+        }
+        if (end.equals("COMMIT")) {
+          assertFails("25P02", () -> Site.run(app, end));
+        } else if (byStatement) {
+          Site.run(app, end);
+        } else {
+          app.rollback();
+        }
+        assertThat(site.admin("SELECT id, n FROM notes")).containsExactly("1|0");
+      }
+      app.setAutoCommit(true);
+      Site.run(app, "UPDATE notes SET n = 2 WHERE id = 1");
     }
+    assertThat(site.admin("SELECT id, n FROM notes")).containsExactly("1|2");
   }
 
   private GuardedDataSource autosaving(boolean cleanUp) {

@@ -157,7 +157,8 @@ final class Ending {
     }
     try {
       if (!transaction.isUntouched() && !broken) {
-        Queries.run(physical, "ROLLBACK");
+        // A failed transaction would turn the driver's savepoint down, and the rollback with it.
+        transaction.unsaved(() -> Queries.run(physical, "ROLLBACK"));
       }
       if (owes && broken) {
         new Relabelling(session, debts).afterRollback();

@@ -408,11 +408,28 @@ final class Transaction {
       reject();
       // A driver that saves before each statement has now undone only that one.
       if (driver.getTransactionState() == TransactionState.OPEN) {
-        try {
-          rollback();
-        } finally {
-          physical.close();
-        }
+        failAnew();
+      }
+    }
+  }
+
+  /**
+   * Puts a failed transaction in this one's place, with no savepoint for the driver to go back to.
+   */
+  private void failAnew() throws SQLException {
+    try {
+      rollback();
+      unsaved(
+          () -> {
+            if (isAbsent()) {
+              Queries.run(physical, "BEGIN");
+            }
+            reject();
+            return true;
+          });
+    } finally {
+      if (!hasFailed()) {
+        physical.close();
       }
     }
   }
