@@ -2,6 +2,7 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
@@ -13,6 +14,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -166,6 +169,49 @@ class StandbyReadsTest {
         assertThat(body(other)).hasSize(1);
       }
       assertThat(read.get()).isEqualTo(new Site.Answer(List.of("1|"), List.of()));
+    }
+  }
+
+  @Test
+  void aQueryEndsThoughTombstonesGoDuringEachOfItsTries() throws SQLException {
+    site.create("CREATE TABLE t_gone (id int PRIMARY KEY)");
+    site.write("INSERT INTO t_gone VALUES (1)");
+    site.write("INSERT INTO t_gone VALUES (2)", "religion");
+    site.write("DELETE FROM t_gone WHERE id = 2");
+    DataSource driver =
+        Postgres.standby(standby.address(), server.credentials(Role.SERVICE, "app"));
+    AtomicInteger removals = new AtomicInteger();
+    DataSource watched =
+        Reflection.newProxy(
+            DataSource.class,
+            (source, getConnection, none) ->
+                Site.watched(
+                    driver.getConnection(),
+                    text -> {
+                      if (text.contains("t_gone")) {
+                        replayRemoval(removals.incrementAndGet());
+                      }
+                    }));
+    try (Connection reader = site.source("app").standby(watched).getConnection();
+        Scope zone = site.enter("app")) {
+      assertThat(Site.run(reader, "SELECT id FROM t_gone WHERE id BETWEEN 1 AND 9"))
+          .containsExactly("1");
+      assertThat(site.zoneLabel()).containsExactly("religion");
+      assertThat(removals).hasValueGreaterThan(1);
+
+      site.write("INSERT INTO t_gone VALUES (10)");
+      assertThat(Site.run(reader, "SELECT id FROM t_gone")).containsExactlyInAnyOrder("1", "10");
+    }
+  }
+
+  private static void replayRemoval(int number) {
+    try (Connection copy = standby.admin()) {
+      site.admin("SELECT setval('pmesh.last_removal', " + number + ")");
+      site.admin("SELECT pg_logical_emit_message(true, 'test', '')");
+      Site.patiently()
+          .until(() -> Site.run(copy, "SELECT pmesh.removal()").contains(String.valueOf(number)));
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -29,12 +29,21 @@ record Reads(
         throw e;
       }
     }
-    // An erasure came between the query and its probe. The next one waits for a transaction.
+    // An erasure came between the query and its probe. The next one waits for a transaction. It
+    // cannot wait for a standby's, so there both get one snapshot.
     runner.release();
     boolean whole = runner.whole;
     runner.whole = true;
     try {
-      return session.transaction().atomically(this::once);
+      return session
+          .transaction()
+          .atomically(
+              () -> {
+                if (session.isOnStandby()) {
+                  session.own().run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+                }
+                return once();
+              });
     } finally {
       runner.whole = whole;
     }
@@ -120,7 +129,7 @@ record Reads(
     }
     if (!removal.isEmpty()
         && !removal.containsAll(session.own().run(REMOVAL + " WHERE NOT pmesh.keeps_snapshot()"))) {
-      throw Stop.STALE.exception();
+      throw Stop.INPUT_ROSE.exception();
     }
     return delivered(rows, labels);
   }
