@@ -52,20 +52,26 @@ class FlowCountsTest extends OnDatabase {
         .containsExactly(1L);
   }
 
-  @Test
-  void alsoIfThatSourcesLabelRisesMeanwhile() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfThatSourcesLabelRisesMeanwhile(boolean inTransaction) throws Exception {
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
     Future<?> copy =
         site.frozenAt(
             text -> text.matches("(?is).*insert into.*notes.*members.*"),
             thaw,
-            () -> site.write("INSERT INTO notes (id) SELECT id FROM members WHERE id = 1"));
+            () -> {
+              site.connection("app").setAutoCommit(!inTransaction);
+              site.write("INSERT INTO notes (id) SELECT id FROM members WHERE id = 1");
+              return inTransaction ? site.write("COMMIT") : null;
+            });
     try (Scope zone = site.enter("matcher", "clicks")) {
       Site.run(site.connection("matcher"), "UPDATE members SET city = 'Bergen' WHERE id = 1");
     } finally {
       thaw.complete(true);
     }
     copy.get();
+    assertThat(site.labelOf("notes", 1)).contains("clicks");
 
     long reads =
         counted(Outcome.ALLOWED).stream()

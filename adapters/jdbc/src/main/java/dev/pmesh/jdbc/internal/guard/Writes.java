@@ -333,8 +333,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan, Set<I
             : Long.parseLong(Runner.text(rows));
     String keys =
         !listed || count == 0 ? "" : plan.write().returning() ? keys(rows) : rows.getString(3);
-    Label held = label.covers(read) ? label : catchUp(label.join(read), labels, keys);
-    Clearance clearance = clearance(labels).deliver();
+    Clearance clearance = clearance(labels);
+    Label held = label.covers(read) ? label : catchUp(label.join(read), clearance, keys);
+    clearance.deliver();
     if (count > 0 && plan.target() >= 0) {
       requireSuitable(held.join(labels.get(plan.target()).label()));
     } else if (count > 0) {
@@ -352,12 +353,12 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan, Set<I
   }
 
   /** Gives the rows just written what their inputs gained meanwhile, and returns their label. */
-  private Label catchUp(Label risen, RowLabels inputs, @Nullable String keys) throws SQLException {
+  private Label catchUp(Label risen, Clearance inputs, @Nullable String keys) throws SQLException {
     if (keys == null) {
       throw Stop.INPUT_ROSE.exception();
     }
     Label label = prepare(risen);
-    clearance(inputs).deliver().countInto(plan.whole().store());
+    inputs.deliver().countInto(plan.whole().store());
     leftovers().expect(label);
     session.transaction().wrote(plan.whole(), label);
     Sql raise = new WrittenKeys(plan.table()).raise();
