@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -77,6 +79,19 @@ class GivenValuesTest extends OnDatabase {
       assertThat(site.labelOf("members", id)).as("member %d", id).contains("religion");
     }
     assertThat(site.labelOf("members", 12)).doesNotContain("religion");
+  }
+
+  @Test
+  void ownRowsStayOpenIfAnInnerZoneCommitsThem() throws SQLException {
+    try (Scope zone = site.enter("app")) {
+      Site.run(site.connection("app"), "BEGIN");
+      Site.run(site.connection("app"), FAITH.formatted(7));
+      try (Scope inner = Zone.current().subZone().bind()) {
+        Site.run(site.connection("app"), "COMMIT");
+      }
+    }
+    List<String> label = site.labelOf("members", 7);
+    ExpectedFailure.of("commit-closes-own-row", () -> assertThat(label).doesNotContain("religion"));
   }
 
   @Test
