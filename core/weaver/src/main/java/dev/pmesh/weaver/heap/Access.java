@@ -37,6 +37,8 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
     Churn.Visit visit = keyed && write != Write.NEVER ? visit(receiver, key) : null;
     if (write == Write.BEFORE) {
       stamp(receiver, key, value, visit);
+    } else if (keyed) {
+      stampTheOrder(receiver);
     }
     // A container tells nothing to code that only adds to it. A client may send what it holds.
     if (!backing.isContainer() || (write != Write.BEFORE && !keyed) || call.takesAFunction()) {
@@ -45,6 +47,14 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
     return write == Write.NEVER
         ? this
         : Shown.duringAWrite(backing.innermost(receiver), visit == null ? this : visit);
+  }
+
+  /** The order of a map's keys may tell which of them were looked up. */
+  private void stampTheOrder(Object receiver) {
+    Object map = backing.hashTable(receiver);
+    if (map != null && Memory.LINKED.isOrderedByUse(map) && !call.name().startsWith("contains")) {
+      Stamps.writeKeys(map, call);
+    }
   }
 
   private Churn.@Nullable Visit visit(Object receiver, @Nullable Object key) {

@@ -29,6 +29,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  public boolean isOrderedByUse(Object holder) {
+    return ordersByUse(holder);
+  }
+
+  @Override
   public void watch(int name) {
     noteStamped(name);
   }

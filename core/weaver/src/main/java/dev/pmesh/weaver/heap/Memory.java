@@ -24,6 +24,9 @@ interface Memory {
   /** See {@link PlainObjects}. */
   void listAsPlain(int position, Class<?> type, long link);
 
+  /** Whether it is a map in which to look a key up moves it to the end. */
+  boolean isOrderedByUse(Object holder);
+
   long offset(Field field);
 
   /** The offset of a field that the class itself declares, or {@link Shadows#NONE}. */

@@ -14,6 +14,8 @@ abstract class RawMemory {
     throw new LinkageError("only the copy of Hooks in java.lang may run");
   }
 
+  abstract boolean getBoolean(Object holder, long offset);
+
   abstract int getInt(Object holder, long offset);
 
   abstract long getLong(@Nullable Object holder, long offset);

@@ -77,6 +77,10 @@ abstract class RawObjects {
     return MEMORY.getReference(holder, offset);
   }
 
+  protected static boolean rawBoolean(Object holder, long offset) {
+    return MEMORY.getBoolean(holder, offset);
+  }
+
   protected static int rawInt(Object holder, long offset) {
     return MEMORY.getInt(holder, offset);
   }

@@ -105,7 +105,7 @@ final class Stamps {
     }
   }
 
-  /** The value is sealed, and the key is not. */
+  /** For a write that shows only to those who list the keys. */
   static void writeKeys(Object map, Site site) {
     Stamp own = Actor.stamp(site);
     if (own != null) {
