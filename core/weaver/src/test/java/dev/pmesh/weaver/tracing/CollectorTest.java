@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,20 +135,42 @@ class CollectorTest {
 
   @Test
   void aServerSpanThatIsMadeCurrentOnlyInsideItsZone() {
-    var batches = BatchSpanProcessor.builder(exporter()).setScheduleDelay(Duration.ofDays(1));
+    Map<String, Consumer<Span>> requests =
+        Map.of(
+            "home", span -> serve(span, "home"),
+            "faith", span -> serve(span, "faith"),
+            "later", span -> serve(span, "home", "faith"),
+            "unread",
+                span -> {
+                  span.makeCurrent().close();
+                  serve(span, "home");
+                });
+    var batches =
+        BatchSpanProcessor.builder(exporter())
+            .setScheduleDelay(Duration.ofDays(1))
+            .setExporterTimeout(Duration.ofMinutes(1));
     try (var tracing = SdkTracerProvider.builder().addSpanProcessor(batches.build()).build()) {
-      Span span =
-          tracing.get("server").spanBuilder("<<home>>").setSpanKind(SpanKind.SERVER).startSpan();
-      try (Scope request = app.enforcer.enter("home");
-          var current = span.makeCurrent()) {
-        assertThat(span.isRecording()).isTrue();
-      }
-      span.end();
+      requests.forEach(
+          (name, request) -> {
+            try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+              var builder = tracing.get("server").spanBuilder("<<" + name + ">>");
+              Span span = builder.setSpanKind(SpanKind.SERVER).startSpan();
+              request.accept(span);
+              span.end();
+            }
+          });
       tracing.shutdown().join(1, TimeUnit.MINUTES);
     }
     collector.toHandle().destroy();
-    List<String> names = arrived.lines().toList();
-    ExpectedFailure.of("hand-made-span-dropped", () -> assertThat(names).contains("home"));
+    assertThat(arrived.lines()).containsExactly("home");
+  }
+
+  private void serve(Span span, String... routes) {
+    for (String route : routes) {
+      try (Scope request = app.enforcer.enter(route)) {
+        span.makeCurrent().close();
+      }
+    }
   }
 
   @Test
