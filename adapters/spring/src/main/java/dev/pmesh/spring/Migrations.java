@@ -3,6 +3,7 @@ package dev.pmesh.spring;
 import com.google.common.collect.Maps;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Loader;
 import dev.pmesh.jdbc.OperatorSessions;
@@ -84,6 +85,12 @@ final class Migrations {
         last.loader.end();
       } catch (SQLException e) {
         throw new IllegalStateException("cannot end pmesh.migrations: " + e.getMessage(), e);
+      } catch (RefusedException e) {
+        throw new IllegalStateException(
+            "the migrations that have committed stand, but until a service next writes, a rollback"
+                + " of them can pass for a crash, so start again: "
+                + e.getMessage(),
+            e);
       }
     }
   }

@@ -18,8 +18,14 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import org.flywaydb.core.api.callback.BaseCallback;
+import org.flywaydb.core.api.callback.Callback;
+import org.flywaydb.core.api.callback.Context;
+import org.flywaydb.core.api.callback.Event;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +114,36 @@ class OwnDatabaseTest {
         }
       }
     }
+  }
+
+  @Test
+  void theRootsLeaveAsADeclaredMigrationCommits() throws Exception {
+    var owner = server.byPassword("pmesh", "shop");
+    try (Connection connection = owner.getConnection()) {
+      Fixtures.run(connection, "CREATE DATABASE interrupted");
+    }
+    String url = "jdbc:postgresql://127.0.0.1:" + owner.getPortNumbers()[0] + "/interrupted";
+    ApplicationContextRunner application =
+        application("flyway", url, "shop").withPropertyValues("pmesh.migrations[2].members=");
+    write(FIRST);
+    assertServes(application, "SELECT city FROM members", "oslo");
+
+    write(FIRST, SECOND);
+    Callback cutOff =
+        new BaseCallback() {
+          @Override
+          public void handle(Event event, Context context) {
+            if (event == Event.AFTER_EACH_MIGRATE) {
+              mesh.dropLeases();
+            }
+          }
+        };
+    application
+        .withBean(Callback.class, () -> cutOff)
+        .run(app -> assertThat(app).getFailure().hasStackTraceContaining("start again"));
+    mesh.restoreLeases();
+    assertThat(mesh.enforcer("ads").awaitLease(Duration.ofMinutes(1))).isTrue();
+    assertServes(application, "SELECT city FROM members LEFT JOIN visits ON member = id", "ROME");
   }
 
   /** As in a real service, the agent refuses any socket that no adapter opens. */
