@@ -68,6 +68,21 @@ final class ClientSettings {
     return connection.containsKey(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG) ? connection : null;
   }
 
+  /** Whether a stock admin has no brokers but the mesh's, and no credentials for those. */
+  static boolean isShutOut(Map<String, Object> ofAdmin, Environment environment) {
+    String ofMesh = Settings.of(environment).kafka();
+    Map<String, Object> own = forAdapter(ofAdmin, environment, "admin");
+    Object brokers = own.getOrDefault(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, ofMesh);
+    return ofMesh != null
+        && addresses(ofMesh).equals(addresses(brokers))
+        && own.keySet().stream().noneMatch(name -> name.matches("(ssl|sasl)\\..*"));
+  }
+
+  private static Object addresses(@Nullable Object brokers) {
+    return ConfigDef.parseType(
+        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers, ConfigDef.Type.LIST);
+  }
+
   /**
    * The properties under {@code spring.kafka.listener} that a guarded consumer would not follow.
    */

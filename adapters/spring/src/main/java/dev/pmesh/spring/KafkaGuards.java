@@ -3,6 +3,8 @@ package dev.pmesh.spring;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.kafka.GuardedKafka;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -27,6 +29,7 @@ import org.springframework.kafka.core.KafkaTemplate;
 @ConditionalOnClass(KafkaTemplate.class)
 @Conditional(Guarded.class)
 public final class KafkaGuards {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaGuards.class);
 
   @Bean
   @ConditionalOnMissingBean
@@ -65,9 +68,8 @@ public final class KafkaGuards {
                   + " it, and set up consumers with a ListenerCustomizer bean");
         }
         GuardedListeners.refuseRetryTopics(bean);
-        // An observed template would ask for it by a stock client, and wait a minute in a send.
-        if (bean instanceof KafkaAdmin admin && admin.getClusterId() == null) {
-          admin.setClusterId("pmesh");
+        if (bean instanceof KafkaAdmin admin) {
+          keepFromWaiting(admin, environment);
         }
         return bean instanceof DefaultKafkaProducerFactory<?, ?> stock
                 && !(bean instanceof GuardedProducers<?, ?>)
@@ -75,5 +77,19 @@ public final class KafkaGuards {
             : bean;
       }
     };
+  }
+
+  /** Its stock client would wait for brokers that never answer it: in a send, and at the start. */
+  private static void keepFromWaiting(KafkaAdmin admin, Environment environment) {
+    if (admin.getClusterId() == null) {
+      admin.setClusterId("pmesh");
+    }
+    if (ClientSettings.isShutOut(admin.getConfigurationProperties(), environment)) {
+      admin.setCreateOrModifyTopic(
+          topic -> {
+            LOG.warn("KafkaAdmin has no certificate, so it does not create {}", topic.name());
+            return false;
+          });
+    }
   }
 }

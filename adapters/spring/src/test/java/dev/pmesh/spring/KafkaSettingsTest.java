@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import javax.management.ObjectName;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,7 @@ import org.springframework.kafka.core.DefaultTransactionIdSuffixStrategy;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.NoProducerAvailableException;
 import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.mock.env.MockEnvironment;
 
 /** A property under {@code spring.kafka} that cannot have its effect stops the start. */
 class KafkaSettingsTest {
@@ -122,7 +124,7 @@ class KafkaSettingsTest {
         .withBean(ObservationRegistry.class, ObservationRegistry::create)
         .withPropertyValues(
             "spring.kafka.template.observation-enabled=true",
-            "spring.kafka.admin.properties.bootstrap.servers=" + brokers,
+            "spring.kafka.bootstrap-servers=" + brokers,
             "spring.kafka.admin.operation-timeout=1s",
             "spring.kafka.admin.properties.default.api.timeout.ms=1000",
             "spring.kafka.admin.properties.request.timeout.ms=1000")
@@ -130,6 +132,32 @@ class KafkaSettingsTest {
             app ->
                 assertThat(app.getBean(KafkaTemplate.class).getKafkaAdmin().clusterId())
                     .isNotNull());
+  }
+
+  @Test
+  void aTopicBeanIsLeftToAnAdminThatCanConnect() {
+    ApplicationContextRunner withATopic =
+        application
+            .withBean(NewTopic.class, () -> new NewTopic("views", 1, (short) 1))
+            .withPropertyValues(
+                "spring.kafka.bootstrap-servers=" + brokers,
+                "spring.kafka.admin.fail-fast=true",
+                "spring.kafka.admin.operation-timeout=1s",
+                "spring.kafka.admin.close-timeout=1s");
+    withATopic.run(app -> assertThat(app).hasNotFailed());
+    withATopic
+        .withPropertyValues("spring.kafka.admin.properties.ssl.protocol=TLSv1.3")
+        .run(app -> assertThat(app).getFailure().hasStackTraceContaining("configure topics"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"localhost:9092, true", "mesh:9093, true", "elsewhere:9092, false"})
+  void anAdminIsShutOutOnlyOfTheMeshsBrokers(String address, boolean shutOut) {
+    Map<String, Object> admin = Map.of("bootstrap.servers", List.of(address));
+    var environment = new MockEnvironment();
+    assertThat(ClientSettings.isShutOut(admin, environment)).isFalse();
+    environment.setProperty("pmesh.kafka", "mesh:9093");
+    assertThat(ClientSettings.isShutOut(admin, environment)).isEqualTo(shutOut);
   }
 
   private <K, V> List<Object> madeByACopyOf(ProducerFactory<K, V> factory) {
