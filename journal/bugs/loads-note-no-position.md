@@ -11,4 +11,6 @@ A guard that labels rows after a rollback did so on a connection of its own, and
 
 **Tests.** `RollbackRecoveryTest.aRollbackToBeforeAnOperatorsLoadIsFoundOutThoughAnOperatorVouches` and `WitnessedLabelsTest.labelsThatARollbackLeavesAreWitnessedToo`.
 
-The second failed whenever it ran after `LastSecondTest` in one JVM. I took that for a race with the guard's 1.5 s. In fact its zone had `religion` before it read the row, so no label was owed. Where that label had stuck was not traced.
+The second failed whenever it ran after `LastSecondTest` in one JVM. I took that for a race with the guard's 1.5 s. In fact its zone had `religion` before it read the row, so no label was owed.
+The zone had it as it was entered, and its trail named "the result of another task". The test's thread had waited in no zone for Awaitility's tasks, which read the faith, and JUnit gives the next test the same thread.
+So nothing passed between enforcers: a thread keeps what it has read whichever enforcer it asks for a zone, as it must. That is [label-sticks-to-process](label-sticks-to-process.md).

@@ -18,4 +18,5 @@ Only a session that an earlier release saved, and that no process has had since 
 Its test found a worse loss. The thread that loads labelled sessions keeps their label, so a stop on that thread with no lease could not even open the file, and every session was lost.
 Saving now runs apart from what the thread holds.
 
-**Test.** `SavedSessionsTest.aKeyThatIsReplacedDuringSuchAStopLosesNothing`, and the one after it.
+**Test.** `SavedSessionsTest.aKeyThatIsReplacedDuringSuchAStopLosesNothing`, and the one after it. `lockedAttributesOfFormat1AfterTheKeyIsReplaced` is expected to fail.
+No fix for that is possible: the only key that opens such a session is gone.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Custody;
@@ -12,6 +13,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
@@ -291,8 +293,7 @@ class SavedSessionsTest {
   }
 
   /** A stored sample would need a stored private key, so this writes format 1 by itself. */
-  @Test
-  void lockedAttributesOfFormat1Open() throws Exception {
+  private ByteArrayOutputStream lockedInFormat1() throws Exception {
     Mac hmac = Mac.getInstance("HmacSHA256");
     hmac.init(new SecretKeySpec(privateKey().getEncoded(), "HmacSHA256"));
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
@@ -307,6 +308,23 @@ class SavedSessionsTest {
     try (var out = new ObjectOutputStream(new CipherOutputStream(locked, cipher))) {
       out.writeObject(new HashMap<>(Map.of("faith", "quaker")));
     }
+    return locked;
+  }
+
+  @Test
+  void lockedAttributesOfFormat1AfterTheKeyIsReplaced() throws Exception {
+    replaceTheKey(); // The registry has only the service's first key.
+    byte[] locked = lockedInFormat1().toByteArray();
+    ClassLoader loader = getClass().getClassLoader();
+    assertThat(LockedAttributes.unlock(locked, loader)).containsKey("faith");
+    replaceTheKey();
+    Throwable failure = catchThrowable(() -> LockedAttributes.unlock(locked, loader));
+    ExpectedFailure.of("sessions-lost-with-key", () -> assertThat(failure).isNull());
+  }
+
+  @Test
+  void lockedAttributesOfFormat1Open() throws Exception {
+    ByteArrayOutputStream locked = lockedInFormat1();
     ClassLoader loader = getClass().getClassLoader();
     assertThat(LockedAttributes.unlock(locked.toByteArray(), loader))
         .containsEntry("faith", "quaker");
