@@ -142,7 +142,7 @@ class CollectorTest {
             "later", span -> serve(span, "home", "faith"),
             "unread",
                 span -> {
-                  span.makeCurrent().close();
+                  workUnder(span);
                   serve(span, "home");
                 });
     var batches =
@@ -168,8 +168,14 @@ class CollectorTest {
   private void serve(Span span, String... routes) {
     for (String route : routes) {
       try (Scope request = app.enforcer.enter(route)) {
-        span.makeCurrent().close();
+        workUnder(span);
       }
+    }
+  }
+
+  private static void workUnder(Span span) {
+    try (var current = span.makeCurrent()) {
+      assertThat(span.isRecording()).isTrue();
     }
   }
 
