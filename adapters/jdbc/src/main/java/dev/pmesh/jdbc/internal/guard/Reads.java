@@ -32,21 +32,13 @@ record Reads(
     // An erasure came between the query and its probe. The next one waits for a transaction. It
     // cannot wait for a standby's, so there both get one snapshot.
     runner.release();
-    boolean whole = runner.whole;
-    runner.whole = true;
-    try {
-      return session
-          .transaction()
-          .atomically(
-              () -> {
-                if (session.isOnStandby()) {
-                  session.own().run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-                }
-                return once();
-              });
-    } finally {
-      runner.whole = whole;
-    }
+    return session.inOwnTransaction(
+        () -> {
+          if (session.isOnStandby()) {
+            session.own().run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+          }
+          return once();
+        });
   }
 
   private Outcome once() throws SQLException {

@@ -1,7 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -65,11 +67,22 @@ public final class Replay {
    * which would otherwise be from before it. If that has begun, it is begun again afterwards.
    */
   void await(Access primary, Schema schema) throws SQLException {
-    transaction.beforeItsSnapshot(() -> catchUp(primary, schema));
+    boolean alone = transaction.isAbsent();
+    Work<Boolean> catchUp = () -> catchUp(primary, schema);
+    transaction.beforeItsSnapshot(
+        () ->
+            !alone && transaction.isUntouched()
+                ? GuardRole.beforeNextTransaction(physical, catchUp)
+                : catchUp.run());
+  }
+
+  /** Whether a pooler may give each transaction to another standby. */
+  boolean mayWander() {
+    return GuardRole.isPooled(physical);
   }
 
   private boolean catchUp(Access primary, Schema schema) throws SQLException {
-    if (name == null) {
+    if (name == null || mayWander()) {
       name = Queries.run(physical, "SHOW cluster_name").get(0);
     }
     Position position =
@@ -92,7 +105,7 @@ public final class Replay {
       LockSupport.parkNanos(POLL_NANOS);
     }
     String run = schema.stamp().substring(schema.stamp().indexOf('/'));
-    if (!run.equals(followed)) {
+    if (!run.equals(followed) || mayWander()) {
       List<String> found = Queries.run(physical, HAS_TOKEN, position.token);
       if (found.isEmpty()) {
         throw new SQLException(

@@ -376,6 +376,28 @@ final class Session {
     }
     parameters.joinInto(gate.zone(), readers);
     database().requireCurrent(plans.schema());
+    if (replay != null
+        && replay.mayWander()
+        && plan instanceof ReadPlan
+        && transaction.isAbsent()) {
+      // The wait for the standby, the query and its probes must all reach one server.
+      return inOwnTransaction(() -> runScreened(plans, plan, parameters));
+    }
+    return runScreened(plans, plan, parameters);
+  }
+
+  /** Runs a query of auto-commit mode in a transaction, which its rows must outlast. */
+  Outcome inOwnTransaction(Work<Outcome> query) throws SQLException {
+    boolean whole = runner.whole;
+    runner.whole = true;
+    try {
+      return transaction.atomically(query);
+    } finally {
+      runner.whole = whole;
+    }
+  }
+
+  private Outcome runScreened(Plans plans, Plan plan, Parameters parameters) throws SQLException {
     Execution execution = new Execution(this, plans, permittedRowsOnly);
     if (!gate.policy().consent().isUsed()) {
       return execution.run(plan, parameters);

@@ -182,6 +182,15 @@ public final class GuardRole {
     return shared == null ? work.run() : shared.within(taken, work);
   }
 
+  /**
+   * Does work on an idle connection, on the server that will run its next transaction. Behind a
+   * pooler, that one has then begun, but has no snapshot.
+   */
+  public static <T> T beforeNextTransaction(Connection idle, Work<T> work) throws SQLException {
+    SharedSession shared = SharedSession.behind(idle);
+    return shared == null ? work.run() : shared.thenBegin(idle, work);
+  }
+
   /** Closes a connection. If a pool lent it, the next borrower does not get the role. */
   public static void close(Connection connection) throws SQLException {
     if (connection instanceof PgConnection) {

@@ -66,6 +66,26 @@ final class SharedSession extends Forwarding {
     }
   }
 
+  /**
+   * Does work, and then begins a transaction in the same session. A pooler takes a session back
+   * only when it is idle, which a chain of transactions never is.
+   */
+  <T> T thenBegin(Connection self, Queries.Work<T> work) throws SQLException {
+    boolean begun = false;
+    try {
+      Queries.run(self, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      T result = work.run();
+      Queries.run(connection, "ROLLBACK AND CHAIN");
+      entered = false;
+      begun = true;
+      return result;
+    } finally {
+      if (!begun) {
+        rollBack();
+      }
+    }
+  }
+
   @Override
   public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] given)
       throws SQLException {

@@ -1,0 +1,197 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.local.Ports;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.protocol.tls.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Two standbys in one pool of PgBouncer's, which gives them transactions in turn. */
+class PooledStandbysTest {
+  private static final String READ = "SELECT body FROM notes WHERE id = 1";
+  private static final PGSimpleDataSource POOL = new PGSimpleDataSource();
+
+  private static Server server;
+  private static PostgresNode lagging;
+  private static Site site;
+  private static Pooler pooler;
+
+  enum Mode {
+    AUTO_COMMIT,
+    READ_COMMITTED,
+    REPEATABLE_READ,
+    BEGIN_AND_SAVEPOINT
+  }
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    server = new Server();
+    PostgresNode primary = server.node("a");
+    primary.create();
+    server.start(primary);
+    site = new Site(server, "pmesh", Duration.ofMinutes(1));
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    // A pool's servers have one port.
+    int port = Ports.free();
+    standby("b", "127.0.0.1", port, primary);
+    lagging = standby("c", "127.0.0.2", port, primary);
+
+    Path keys = server.credentials(Role.SERVICE, "app").dir();
+    for (String name : List.of("ca.pem", "cert.pem", "key.pem")) {
+      Files.write(dir.resolve(name), Files.readAllBytes(keys.resolve(name)));
+    }
+    pooler =
+        new Pooler(
+            dir,
+            port,
+            "service:app",
+            "",
+            """
+            auth_type = trust
+            default_pool_size = 2
+            server_tls_sslmode = verify-ca
+            server_tls_ca_file = ca.pem
+            server_tls_cert_file = cert.pem
+            server_tls_key_file = key.pem
+            [databases]
+            pmesh = host=127.0.0.1,127.0.0.2 port=%d"""
+                .formatted(port));
+    POOL.setUrl(
+        "jdbc:postgresql://127.0.0.1:%d/pmesh?user=service:app&sslmode=disable&prepareThreshold=0"
+            .formatted(pooler.port));
+    try (Connection one = POOL.getConnection();
+        Connection two = POOL.getConnection()) {
+      String begin = "BEGIN; SHOW cluster_name";
+      assertThat(Queries.run(one, begin)).isNotEqualTo(Queries.run(two, begin));
+      Site.run(one, "ROLLBACK");
+      Site.run(two, "ROLLBACK");
+    }
+  }
+
+  private static PostgresNode standby(String name, String host, int port, PostgresNode primary) {
+    PostgresNode node =
+        PostgresNode.of(
+                name, server.dir.resolve(name), host, port, server.credentials(Role.STORE, name))
+            .set("shared_buffers", "32MB");
+    node.cloneFrom(primary.address());
+    server.start(node);
+    return node;
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    try (Server closing = server;
+        Site open = site;
+        Pooler running = pooler) {}
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQueryRunsOnTheStandbyThatWasWaitedFor(Mode mode) throws Exception {
+    try (Connection reader = site.source("app").standby(POOL).getConnection();
+        Connection replay = lagging.admin()) {
+      reader.setTransactionIsolation(
+          mode == Mode.REPEATABLE_READ
+              ? Connection.TRANSACTION_REPEATABLE_READ
+              : Connection.TRANSACTION_READ_COMMITTED);
+      reader.setAutoCommit(mode == Mode.AUTO_COMMIT || mode == Mode.BEGIN_AND_SAVEPOINT);
+      site.write("UPDATE notes SET body = 'old' WHERE id = 1");
+      for (int i = 0; i < 2; i++) {
+        assertThat(read(reader, mode, 0)).isEqualTo("old");
+      }
+
+      Site.run(replay, "SELECT pg_wal_replay_pause()");
+      try {
+        Site.patiently()
+            .until(
+                () ->
+                    Site.run(replay, "SELECT pg_get_wal_replay_pause_state()").contains("paused"));
+        site.write("UPDATE notes SET body = 'sikh' WHERE id = 1", "religion");
+        List<String> answers = new ArrayList<>();
+        Site.patiently()
+            .until(
+                () -> {
+                  // Another client's transaction moves the turn on, so that each comes up.
+                  try (Connection other = POOL.getConnection()) {
+                    for (int i = 0; i < answers.size(); i++) {
+                      Site.run(other, "SELECT 1");
+                    }
+                  }
+                  answers.add(read(reader, mode, 2));
+                  assertThat(answers).doesNotContain("old");
+                  return answers.size() >= 4 && answers.containsAll(List.of("sikh", "57P03"));
+                });
+      } finally {
+        Site.run(replay, "SELECT pg_wal_replay_resume()");
+      }
+      for (int i = 0; i < 2; i++) {
+        assertThat(read(reader, mode, 0)).isEqualTo("sikh");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPEATABLE_READ", "BEGIN_AND_SAVEPOINT"})
+  void aTransactionKeepsItsLevel(Mode mode) throws SQLException {
+    site.write("UPDATE notes SET body = 'first' WHERE id = 1");
+    try (Connection reader = site.source("app").standby(POOL).getConnection()) {
+      if (mode == Mode.REPEATABLE_READ) {
+        reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+        reader.setAutoCommit(false);
+      }
+      try (Scope zone = site.enter("app")) {
+        begin(reader, mode);
+        assertThat(Site.run(reader, READ)).containsExactly("first");
+        site.write("UPDATE notes SET body = 'second' WHERE id = 1");
+        assertThat(Site.run(reader, READ)).containsExactly("first");
+        Site.run(reader, "COMMIT");
+        assertThat(Site.run(reader, READ)).containsExactly("second");
+      }
+    }
+  }
+
+  private static void begin(Connection reader, Mode mode) throws SQLException {
+    if (mode == Mode.BEGIN_AND_SAVEPOINT) {
+      Site.run(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      Site.run(reader, "SAVEPOINT p");
+    }
+  }
+
+  /** Gives the row's value, or the code of the error. */
+  private static String read(Connection reader, Mode mode, int seconds) throws SQLException {
+    try (Scope zone = site.enter("app");
+        Statement query = reader.createStatement()) {
+      begin(reader, mode);
+      query.setQueryTimeout(seconds);
+      query.setFetchSize(1);
+      List<String> rows = new ArrayList<>();
+      SQLException failure =
+          catchThrowableOfType(
+              SQLException.class, () -> rows.addAll(Site.rows(query.executeQuery(READ))));
+      if (mode == Mode.BEGIN_AND_SAVEPOINT) {
+        Site.run(reader, "ROLLBACK TO p");
+      }
+      if (mode != Mode.AUTO_COMMIT) {
+        Site.run(reader, "ROLLBACK");
+      }
+      return failure == null ? rows.get(0) : failure.getSQLState();
+    }
+  }
+}
