@@ -13,7 +13,7 @@
 **Cost.** A second public delete of a key writes its tombstone again.
 
 **Test.** `PermittedRowsTest.secretRowUnderAnOpenlyDeletedKeyIsLeftOut`, which also has a secret delete of a public row block.
-`DecisionTest.publicDeleteThatASecretCommitsIsNotHiddenByTheKeysOtherTombstones` guards the fix.
+`DecisionTest.publicDeleteThatASecretCommitsIsNotHiddenByTheKeysOtherTombstones` guards the fix. `OpenFaultsTest.secretRowUnderAKeyWithALabelledTombstoneIsLeftOut` is expected to fail.
 
 ## Given up
 

@@ -12,5 +12,6 @@ This had been dropped because a zone could not tell the two apart. It can, since
 **What failed.** Two things passed for reads: a parameter that the same zone had set, and a miss in the cache of labels' texts, whose loader uses a future.
 
 **Left.** An inner zone, and one that reads back from the heap what it stored after the write, still close their own rows.
+An inner zone starts with its outer zone's label and cannot tell how that came about, and the heap's copy of a given faith looks like any other. To guess would let a secret decide a commit unseen.
 
-**Tests.** `GivenValuesTest`, `ProfilesApplicationTest`.
+**Tests.** `GivenValuesTest`, `ProfilesApplicationTest`. `ownRowsStayOpenIfAnInnerZoneCommitsThem` is expected to fail.

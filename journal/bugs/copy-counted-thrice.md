@@ -8,6 +8,7 @@
 
 **Fix.** A result is counted when it is delivered, once for each version of the policy.
 
-**Not reproduced.** By the code, a copy whose input's label rises while it runs would count twice. One that was held before its statement while that label rose counted once (`alsoIfThatSourcesLabelRisesMeanwhile`). Other moments were not tried.
+**Second fix.** A copy whose input's label rose while it ran still counted two reads. A first try did not show that, since in auto-commit mode the copy is run again. In a transaction it catches up with the label, and that delivered its result a second time.
+It now delivers one result. The flow into its table is counted under each of the two labels, as the audit must have the higher. `alsoIfThatSourcesLabelRisesMeanwhile` failed without this fix.
 
 **Test.** `FlowCountsTest.copyCountsAsOneReadOfItsSource`. Both cases failed without the fix.

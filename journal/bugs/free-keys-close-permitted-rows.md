@@ -16,3 +16,4 @@ That [leaked](free-keys-hide-public-rows.md), and was taken out.
 The rest is still a rise, and blocks, since a secret may have decided it.
 
 **Test.** `FreeKeysTest.rowWhoseKeyIsSetToItselfKeepsItsLabel` and `permittedRowsStayOpenAfterALaterInsert` failed without their fixes. `butNotIfASecretMayHaveHadTheFreeKeysLabelled` holds the other side.
+`OpenFaultsTest.permittedRowsStayOpenAfterACopyOfRowsWithLabelsOfTheirOwn` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A tombstone for each given key that stays free.
 
-**Test.** `FreeKeysTest.rowsOfValuesLabelOnlyTheirOwnKeys`, which failed without the fix.
+**Test.** `FreeKeysTest.rowsOfValuesLabelOnlyTheirOwnKeys`, which failed without the fix. `OpenFaultsTest.listedKeysLabelNoOthersThoughTheirInsertReadsAnotherTable` is expected to fail.

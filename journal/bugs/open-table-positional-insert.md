@@ -20,7 +20,7 @@ Its pattern allows for comments and parentheses, and for a label that has become
 | Withhold the right to insert into it | Each new column would need a grant, and superusers need none |
 | Strip comments and strings first | The error context quotes statements without escaping them |
 
-**Cost.** Only inserts with no guard pay, and only into an open table with a column after the label's. The rule goes by words, so it also refuses a sound insert whose text or function has such a `DEFAULT` for another table.
+**Cost.** Only inserts with no guard pay, and only into an open table with a column after the label's. The rule goes by words, so it also refuses a sound insert whose text or function has such a `DEFAULT` for [a view or a table with rules](positional-insert-refused.md).
 The text is now read once a statement, not once a row. These are µs a row, in four runs on PostgreSQL 15 and a very busy machine:
 
 | | Before | After |

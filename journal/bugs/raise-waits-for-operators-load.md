@@ -15,4 +15,4 @@ Writes that raised nothing went on. After the load, the same insert took 25 ms.
 
 **Left.** A load that brings a label which it did not declare, or that truncates, still holds the row from then on.
 
-**Test.** `HeldLabelsTest.insertThatRaisesItsTablesLabelDoesNotWaitForAnOperatorsLoad`, which was an expected failure.
+**Test.** `HeldLabelsTest.insertThatRaisesItsTablesLabelDoesNotWaitForAnOperatorsLoad`, which was an expected failure. `OpenFaultsTest.raiseDoesNotWaitForALoadThatBringsAnUndeclaredLabel` is one.

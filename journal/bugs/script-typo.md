@@ -13,7 +13,10 @@ Four ways in which the query engine answered otherwise than PostgreSQL.
 
 **Wrong guess.** A first test sent its message through a prepared statement, which the driver splits even in simple mode, and so showed the bug after the fix.
 
-**Left.** A typo in `SET` or in a transaction statement is still found only in its turn. The rest of K33, gaps in a sequence after a batch, is still open.
+**Second fix.** A typo in `SET` or in a transaction statement was still found only in its turn. Those that follow a commit are now parsed ahead too, with `START TRANSACTION`, `ABORT` and `RELEASE` in place of the words that PL/pgSQL claims.
+With no commit before it, the typo's error undoes the message's work anyway, so the usual messages cost no more. `alsoIfItIsInASettingOrATransactionStatement` failed without the fix.
+
+**Left.** The rest of K33, gaps in a sequence after a batch.
 
 **Cost.** One round trip for each statement of a message that has several, and one for `COPY` of a table.
 
