@@ -162,6 +162,9 @@ public final class KafkaDoctor {
     rules.wanted().stream()
         .filter(acl -> !present.contains(acl))
         .forEach(acl -> problems.add("missing ACL: " + Acls.describe(acl)));
+    rules.outdated(present).stream()
+        .filter(Readers::isOne)
+        .forEach(acl -> problems.add("outdated ACL: " + Acls.describe(acl)));
   }
 
   /** Brokers name the settings of their authorizer, but do not show the values. */

@@ -11,6 +11,7 @@ import dev.pmesh.control.raft.Replica;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
+import dev.pmesh.policy.internal.review.TopicAccess;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.internal.link.Directories;
@@ -172,6 +173,9 @@ final class PolicyDesk {
         resuming
             ? recovery.atResume(ledger, next, version.getAbsentWardensList())
             : recovery.atChange(ledger, next);
+    // After a restore, the brokers may go by a version that was lost.
+    List<String> topics =
+        TopicAccess.changed(view.suspended() ? Policy.EMPTY : view.policy(), next);
     Outcome outcome =
         write(
             Ledger.command()
@@ -199,6 +203,9 @@ final class PolicyDesk {
     List<String> observing = next.rules().observing();
     if (!observing.isEmpty()) {
       reply.addNotes("These only observe, and block nothing: " + CopyDesk.listed(observing));
+    }
+    if (!topics.isEmpty()) {
+      reply.addNotes(TopicAccess.NOTE + CopyDesk.listed(topics));
     }
     return reply.build();
   }

@@ -5,6 +5,7 @@ import dev.pmesh.cluster.StoreAccess;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
+import dev.pmesh.policy.internal.review.TopicAccess;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitReply;
@@ -76,19 +77,35 @@ abstract class CommitCommand extends AdminCommand {
       admin.fence(reply.getVersion(), new FenceNotes(output, "the new version"));
     } catch (StatusRuntimeException e) {
       // Earlier copies are open, but the version is in force.
-      if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+      boolean inForce = e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION;
+      // The change is made, so a second try would have none of these.
+      notes(reply, inForce).forEach(output::note);
+      if (inForce) {
         updateStores(admin);
       }
       throw e;
     }
     long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
-    reply.getNotesList().forEach(output::note);
+    List<String> notes = notes(reply, true);
+    notes.forEach(output::note);
     output.result(
-        new Result(reply.getVersion(), reply.getReplaced(), millis, reply.getNotesList()),
+        new Result(reply.getVersion(), reply.getReplaced(), millis, notes),
         "Version %d replaces version %d, and was fenced in %d ms."
             .formatted(reply.getVersion(), reply.getReplaced(), millis));
     updateStores(admin);
     return OK;
+  }
+
+  /** The roots' notes, but for one that asks for what this command is about to do. */
+  private List<String> notes(CommitReply reply, boolean inForce) {
+    boolean follows = inForce && setsAccess();
+    return reply.getNotesList().stream()
+        .filter(note -> !(follows && note.startsWith(TopicAccess.NOTE)))
+        .toList();
+  }
+
+  private boolean setsAccess() {
+    return !keepAccess && control.local();
   }
 
   /** A migration may have added or renamed what the change gives a source. */
@@ -106,7 +123,7 @@ abstract class CommitCommand extends AdminCommand {
 
   /** The version is in force whatever happens here, since enforcers check without the stores. */
   private void updateStores(AdminClient admin) {
-    if (keepAccess || !control.local()) {
+    if (!setsAccess()) {
       return;
     }
     Policy policy = admin.policy();

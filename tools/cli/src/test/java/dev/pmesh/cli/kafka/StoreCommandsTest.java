@@ -164,6 +164,27 @@ class StoreCommandsTest {
   }
 
   @Test
+  void aChangeThatTheBrokersDoNotFollowSaysSo() throws IOException {
+    String usual = dir.resolve("policy.yaml").toString();
+    String barring =
+        POLICY
+            .replace("purposes: [matchmaking]\n", "purposes: [matchmaking, ads]\n")
+            .replace("sources:", "  ads: {kind: service, purposes: [ads]}\nsources:");
+    String strict = Files.writeString(dir.resolve("strict.yaml"), barring).toString();
+    String advice = "Run 'pmesh kafka acls'";
+    try {
+      assertThat(pmesh(0, "policy", "apply", strict, "--keep-access"))
+          .containsPattern(advice + ".*: events\n");
+      assertThat(pmesh(1, "doctor")).contains("missing ACL: Service:* may not READ TOPIC events");
+      pmesh(0, "kafka", "acls");
+      assertThat(pmesh(0, "policy", "apply", strict, "--keep-access")).doesNotContain(advice);
+    } finally {
+      assertThat(pmesh(0, "policy", "apply", usual)).doesNotContain(advice);
+    }
+    await().atMost(PATIENCE).untilAsserted(() -> pmesh(0, "doctor"));
+  }
+
+  @Test
   void theDoctorFailsWhileAPlainRoleCanReadATable() throws SQLException {
     try (Connection operator = operator();
         Statement sql = operator.createStatement()) {

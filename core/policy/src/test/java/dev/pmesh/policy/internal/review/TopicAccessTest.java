@@ -1,0 +1,58 @@
+package dev.pmesh.policy.internal.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.policy.Policy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TopicAccessTest {
+  private static final String TEXT =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+        city: {owner: geo, allow: [matchmaking, ads]}
+      destinations:
+        ranker: {kind: service, purposes: [matchmaking]}
+        ads: {kind: service, purposes: [ads]}
+        faiths: {kind: topic, carrier: true}
+        towns: {kind: topic, carrier: true}
+        members: {kind: table, carrier: true}
+      sources:
+        faiths: [religion]
+        towns: [city]
+        members: [city]
+      """;
+  private static final Policy BEFORE = Policy.EMPTY.next(TEXT);
+
+  private static List<String> changedBy(String old, String replacement) {
+    assertThat(TEXT).contains(old);
+    return TopicAccess.changed(BEFORE, BEFORE.next(TEXT.replace(old, replacement)));
+  }
+
+  private static List<String> changedByAdding(String destination) {
+    return changedBy("sources:", "  " + destination + "\nsources:");
+  }
+
+  @Test
+  void aChangeNamesEachTopicThatOpensOrClosesToAService() {
+    assertThat(TopicAccess.changed(Policy.EMPTY, BEFORE)).containsExactly("faiths", "towns");
+    assertThat(changedBy("allow: [matchmaking, ads]", "allow: [matchmaking]"))
+        .containsExactly("towns");
+    assertThat(changedBy("allow: [matchmaking]", "allow: [matchmaking, ads]"))
+        .containsExactly("faiths");
+    assertThat(changedBy("towns: [city]", "towns: [city, religion]")).containsExactly("towns");
+    assertThat(changedBy("purposes: [ads]", "purposes: [ads], observe: true"))
+        .containsExactly("faiths");
+    assertThat(changedByAdding("feed: {kind: service, purposes: [matchmaking]}"))
+        .containsExactly("faiths");
+    assertThat(changedByAdding("\"ev-*\": {kind: topic, carrier: true}")).containsExactly("ev-*");
+  }
+
+  @Test
+  void andNoOther() {
+    assertThat(changedBy("members: [city]", "members: [city, religion]")).isEmpty();
+    assertThat(changedByAdding("banner: {kind: service, purposes: [ads]}")).isEmpty();
+  }
+}
