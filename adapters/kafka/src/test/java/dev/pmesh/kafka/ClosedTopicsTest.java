@@ -106,6 +106,39 @@ class ClosedTopicsTest extends KafkaScenario {
   }
 
   @Test
+  void aBarredConsumerDoesNotAskAgainAndAgain() {
+    applyEverywhere(strict());
+    List<String> log = logOf("org.apache.kafka.clients.consumer");
+    String lagging = broker.topic("lagging", 1);
+    // These ACLs bar it from a second topic against the policy, so it keeps asking for that one.
+    broker.brokers.applyAcls(mesh.policy().next(strict() + "  " + lagging + ": [religion]\n"));
+    long began = System.nanoTime();
+    closing(consumer("ads", events).topics(events, lagging).start(record -> {}));
+    until(() -> denials(log, events) > 0 && denials(log, lagging) >= 10);
+    assertThat(denials(log, events))
+        .isLessThanOrEqualTo(1 + Duration.ofNanos(System.nanoTime() - began).toMinutes());
+  }
+
+  private static long denials(List<String> log, String topic) {
+    return log.stream()
+        .filter(line -> line.contains("Not authorized to read from partition " + topic + "-0"))
+        .count();
+  }
+
+  @Test
+  void theDoctorFindsATopicThatIsStillClosedOrStillOpenToAService() {
+    applyEverywhere(strict());
+    mesh.apply(strict().replace("allow: [matchmaking]", "allow: [\"*\"]"));
+    assertThat(new KafkaDoctor(broker.brokers, mesh.policy()).problems())
+        .contains("outdated ACL: Service:* may not READ TOPIC " + events);
+    mesh.apply(strict().replace("allow: [matchmaking]", "allow: []"));
+    assertThat(new KafkaDoctor(broker.brokers, mesh.policy()).problems())
+        .contains("outdated ACL: Service:matchmaking may READ TOPIC " + events);
+    broker.brokers.applyAcls(mesh.policy());
+    assertThat(new KafkaDoctor(broker.brokers, mesh.policy()).problems()).isEmpty();
+  }
+
+  @Test
   void aClosedChangelogDoesNotOpen() {
     var log = new TopicPartition(broker.changelog(1), 0);
     applyEverywhere(POLICY + "  " + log.topic() + ": [religion]\n");

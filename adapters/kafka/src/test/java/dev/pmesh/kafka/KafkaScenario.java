@@ -140,6 +140,10 @@ abstract class KafkaScenario {
 
   /** Collects what the adapter logs, each with its exception's message. */
   List<String> errors() {
+    return logOf("dev.pmesh.kafka");
+  }
+
+  List<String> logOf(String logger) {
     List<String> lines = new CopyOnWriteArrayList<>();
     var appender =
         new AppenderBase<ILoggingEvent>() {
@@ -150,7 +154,7 @@ abstract class KafkaScenario {
                 event.getFormattedMessage() + (thrown == null ? "" : " " + thrown.getMessage()));
           }
         };
-    var adapter = (Logger) LoggerFactory.getLogger("dev.pmesh.kafka");
+    var adapter = (Logger) LoggerFactory.getLogger(logger);
     appender.start();
     adapter.addAppender(appender);
     closing(() -> adapter.detachAppender(appender));

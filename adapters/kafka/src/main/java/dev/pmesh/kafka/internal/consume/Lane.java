@@ -3,6 +3,7 @@ package dev.pmesh.kafka.internal.consume;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.kafka.internal.call.Floors;
 import dev.pmesh.kafka.internal.label.Topic;
 import java.util.Optional;
@@ -15,6 +16,7 @@ final class Lane {
   static final long NONE = -1;
   private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CLOSED_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final TopicPartition partition;
@@ -39,7 +41,11 @@ final class Lane {
   /** Whether the partition is left alone until {@link #restsUntilNanos}. */
   boolean resting;
 
-  long restsUntilNanos;
+  private long restsUntilNanos;
+
+  /** The version of the policy with which the rest ends early. */
+  private long closedUnder = NONE;
+
   private long restNanos;
   private long restedAt = NONE;
 
@@ -98,6 +104,18 @@ final class Lane {
     restedAt = done;
     resting = true;
     restsUntilNanos = System.nanoTime() + restNanos;
+    closedUnder = NONE;
+  }
+
+  /** Draws the rest out while this version bars the topic, as Kafka logs each denied fetch. */
+  void restWhileClosed(long version) {
+    restsUntilNanos = System.nanoTime() + CLOSED_REST_NANOS;
+    closedUnder = version;
+  }
+
+  boolean hasRested(Gate gate) {
+    return System.nanoTime() - restsUntilNanos >= 0
+        || (closedUnder != NONE && closedUnder != gate.lastPolicy().version());
   }
 
   void keepFloors(long first, long last, Floors needed) {

@@ -261,7 +261,7 @@ final class Lanes implements AutoCloseable {
 
   void wakeRested() {
     for (Lane lane : held.values()) {
-      if (lane.resting && System.nanoTime() - lane.restsUntilNanos >= 0) {
+      if (lane.resting && lane.hasRested(kafka.gate())) {
         lane.resting = false;
         if (lane.fetches()) {
           consumer.resume(List.of(lane.partition));

@@ -323,7 +323,10 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
     }
     for (Lane lane : waiting) {
       lanes.rest(lane);
-      closed.denied(lane.topic);
+      long version = lanes.kafka.gate().lastPolicy().version();
+      if (closed.denied(lane.topic)) {
+        lane.restWhileClosed(version);
+      }
     }
   }
 
