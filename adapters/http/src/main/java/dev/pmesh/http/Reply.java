@@ -238,6 +238,22 @@ final class Reply extends ServletOutputStream {
   }
 
   private void pass(byte[] bytes, int offset, int length, boolean last) throws IOException {
+    boolean first = !committed;
+    try {
+      deliver(bytes, offset, length, last);
+    } catch (IllegalStateException headersTooLarge) {
+      // Tomcat's own 500 would have no label, and an enforcer would take it for a block.
+      if (first && TomcatConnections.resetIfUnsent(container)) {
+        committed = false;
+        declared = -1;
+        abandon();
+        deliver(bytes, 0, 0, true);
+      }
+      throw headersTooLarge;
+    }
+  }
+
+  private void deliver(byte[] bytes, int offset, int length, boolean last) throws IOException {
     passed += length;
     boolean cut = last && passed < declared() && !headers.bodiless(container.getStatus());
     boolean complete = last && !cut;

@@ -2,18 +2,25 @@ package dev.pmesh.http;
 
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletRequestWrapper;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.ServletResponseWrapper;
 import java.lang.reflect.Field;
 import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.RequestFacade;
+import org.apache.catalina.connector.Response;
+import org.apache.catalina.connector.ResponseFacade;
 import org.apache.coyote.AbstractProcessor;
 import org.apache.coyote.ActionCode;
 import org.apache.tomcat.util.net.SocketWrapperBase;
 
-/** The Servlet API cannot close a connection, and Tomcat's closes only a stream of HTTP/2. */
+/** What the Servlet API cannot do to a connection. */
 final class TomcatConnections {
   private TomcatConnections() {}
 
-  /** Closes the connection that a request came by, with no answer. */
+  /**
+   * Closes the connection that a request came by, with no answer. Tomcat would close only a stream
+   * of HTTP/2.
+   */
   static void close(ServletRequest request) {
     if (request instanceof ServletRequestWrapper wrapper) {
       close(wrapper.getRequest());
@@ -27,13 +34,31 @@ final class TomcatConnections {
     }
   }
 
+  /**
+   * Clears a response of which nothing has left, and says whether it has. To the Servlet API, one
+   * is committed as soon as its declared length is buffered.
+   */
+  static boolean resetIfUnsent(ServletResponse response) {
+    if (response instanceof ServletResponseWrapper wrapper) {
+      return resetIfUnsent(wrapper.getResponse());
+    }
+    if (response instanceof ResponseFacade) {
+      return resetIfUnsent((Response) read(ResponseFacade.class, "response", response));
+    }
+    if (response instanceof Response tomcats && !tomcats.isCommitted()) {
+      tomcats.reset();
+      return true;
+    }
+    return false;
+  }
+
   private static Object read(Class<?> type, String name, Object owner) {
     try {
       Field field = type.getDeclaredField(name);
       field.setAccessible(true);
       return field.get(owner);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("the mesh cannot close this Tomcat's connections", e);
+      throw new LinkageError("the mesh cannot reach this Tomcat's connections", e);
     }
   }
 }

@@ -3,7 +3,9 @@ package dev.pmesh.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.testkit.WebServer;
 import jakarta.servlet.AsyncContext;
@@ -197,6 +199,38 @@ class AsWithoutTheFilterTest extends WebFixture {
         (in, out) -> {
           throw new InvalidParameterException("the form is too large", 413);
         });
+  }
+
+  /** HTTP/2 has no such limit. */
+  @Test
+  void aHeaderThatIsTooLargeForTomcatIsAFailureAndNoBlock() throws Exception {
+    URI uri =
+        web.full(
+            profiles.credentials(),
+            new MeshFilter(profiles)::register,
+            (in, out) -> {
+              out.setHeader("Cursor", "x".repeat(10_000));
+              if (in.getParameter("faith") != null) {
+                out.setHeader("Faith", readFaith());
+              }
+              out.getOutputStream().write(new byte[Integer.parseInt(in.getParameter("size"))]);
+              if (in.getParameter("flush") != null) {
+                out.flushBuffer();
+              }
+            });
+    try (Scope scope = ads.enter("entry")) {
+      HttpClient service = client(ads, "profiles", uri);
+      for (HttpClient caller : List.of(plain("banner"), service)) {
+        for (String query : List.of("?size=0", "?size=4", "?size=4&flush", "?size=200000")) {
+          assertThat(answer(caller, uri.resolve(query), Version.HTTP_1_1))
+              .as("%s %s", caller, query)
+              .isEqualTo("500 []");
+        }
+      }
+      assertThat(mesh.audit()).isEmpty();
+      assertThatThrownBy(() -> answer(service, uri.resolve("?size=4&faith"), Version.HTTP_1_1))
+          .isInstanceOf(BlockedException.class);
+    }
   }
 
   @Test
