@@ -38,8 +38,12 @@ public final class Seeds {
     if (anew && !founding.getFirstUse()) {
       seed.setMayFollowAnother(true).getConsentBuilder().setMaybeLost(true);
     }
-    if (founding.getLossy() && !(anew && founding.getFirstUse())) {
+    boolean mayLackCommits = founding.getLossy() && !(anew && founding.getFirstUse());
+    if (mayLackCommits) {
       seed.setLongestTermMillis(Math.max(seed.getLongestTermMillis(), longestTerm.toMillis()));
+    }
+    // An earlier release gave reserves in some such states, whose filings a replay has rejected.
+    if (mayLackCommits || directory.getUnreadCellsCount() > 0) {
       long reserve = Math.max(directory.getReserveMillis(), founding.getReserveMillis());
       if (reserve > 0) {
         seed.addReserves(Reserves.forgotten(Math.max(reserve, longestTerm.toMillis())));

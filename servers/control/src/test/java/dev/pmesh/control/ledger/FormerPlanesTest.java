@@ -58,6 +58,22 @@ class FormerPlanesTest {
     assertThat(heldBy(unsure, "cache")).containsExactly("religion");
   }
 
+  /** An earlier release gave reserves there, and a replay of its log rejects their filings. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartFromALogThatEndsWithAnUnreadCellWaitsOutAllReserves(boolean unread) {
+    Ledger before = founded(true);
+    commit(before, 0, NewVersion.newBuilder());
+    RootState.Builder replayed = before.save().toBuilder();
+    if (unread) {
+      replayed.getDirectoryBuilder().addUnreadCells("late");
+    }
+    Founding cold = Founding.newBuilder().setFromDisks(true).setReserveMillis(10_000).build();
+
+    Ledger after = new Ledger(Seeds.of(replayed.build(), cold, Duration.ofSeconds(5)));
+    assertThat(after.laggingReserves()).hasSize(unread ? 1 : 0);
+  }
+
   private static Ledger founded(boolean firstUse) {
     var founding =
         Founding.newBuilder().setLossy(true).setFirstUse(firstUse).setReserveMillis(10_000);
