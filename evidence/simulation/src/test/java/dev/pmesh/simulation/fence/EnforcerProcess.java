@@ -20,6 +20,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     final int flow;
     long version;
     long deadline;
+    long bootDeadline;
 
     Flight(int flow) {
       this.flow = flow;
@@ -60,8 +61,15 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     return Filing.newBuilder().setLineage(holder.lineage()).addDeparted(incarnation).build();
   }
 
+  /** While a host is suspended, only its boot clock tells the time. */
   void deliverFlights() {
-    flights.forEach(this::deliver);
+    for (Flight flight : flights) {
+      if (!suspended()) {
+        deliver(flight);
+      } else if (bootNanos() < flight.bootDeadline) {
+        mesh.checker.delivered(this, flight.flow, flight.version);
+      }
+    }
   }
 
   /** Reads a value of the registry, which stands for the last announcement. */
@@ -144,7 +152,8 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     if (exit != null || policy.edition() == 0) {
       return false;
     }
-    if (clock.read() - deadline >= 0) {
+    long left = deadline - clock.read();
+    if (left <= 0) {
       mark(Mark.LEASE_EXPIRY);
       return false;
     }
@@ -153,6 +162,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     }
     flight.version = policy.edition();
     flight.deadline = deadline;
+    flight.bootDeadline = bootNanos() + left;
     return true;
   }
 

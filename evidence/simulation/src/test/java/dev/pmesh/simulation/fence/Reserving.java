@@ -46,13 +46,10 @@ final class Reserving {
     all.add(enforcer);
   }
 
-  /**
-   * A commit that was sent takes effect until its deadline, even if its sender has died. A host's
-   * clocks are set ahead to the end of its suspension, and tell nothing until then.
-   */
+  /** A commit that was sent takes effect until its deadline, even if its sender has died. */
   void deliverForTheDead() {
     all.stream()
-        .filter(enforcer -> !enforcer.alive() && !enforcer.suspended())
+        .filter(enforcer -> !enforcer.alive())
         .forEach(EnforcerProcess::deliverFlights);
   }
 
