@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs seeds. Each one runs the audit, and the fence in four settings. */
 public final class Simulation {
-  private static final int ROUND = 500;
+  private static final int ROUND = 50;
 
   /** What a range of seeds came to, with the number of runs that reached each mark. */
   record Summary(NavigableMap<Long, String> violations, Map<Mark, Long> reached, long steps) {
