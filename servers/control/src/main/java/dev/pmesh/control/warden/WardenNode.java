@@ -88,6 +88,9 @@ public final class WardenNode implements Closeable {
   private final Context.CancellableContext calls = Context.ROOT.withCancellation();
   private volatile boolean running = true;
 
+  /** What the disk had before this process noted anything. Null until the witness has read it. */
+  private volatile @Nullable Position stopped;
+
   public WardenNode(
       Cell cell,
       NodeConfig config,
@@ -240,6 +243,7 @@ public final class WardenNode implements Closeable {
     wills.watch(lineage);
     KeptPosition kept = new KeptPosition(dir, lineage);
     Position before = kept.position();
+    stopped = before;
     thread.execute(() -> warden.remember(before));
     long saved = 0;
     long shownTo = 0;
@@ -291,12 +295,13 @@ public final class WardenNode implements Closeable {
     long reconciled = 0;
     while (running) {
       Directory known = directory();
+      Position before = stopped;
       try {
-        if (known.getRevision() > reconciled) {
+        if (before != null && known.getRevision() > reconciled) {
           if (registrar == null) {
             registrar =
                 new Registrar(
-                    cell, dir, thread.ask(warden.holder()::lineage), revoked, this::submit);
+                    cell, dir, thread.ask(warden.holder()::lineage), before, revoked, this::submit);
           }
           registrar.reconcile(known);
           reconciled = known.getRevision();
