@@ -92,7 +92,8 @@ public final class RevokeCommand extends AdminCommand {
     for (String issuer : RevocationLists.outdated(endorsed)) {
       output.note(
           "warning: no database can confirm this until it is run with the --authority "
-              + Output.printable(issuer));
+              + Output.printable(issuer)
+              + ", if it may still admit that one's clients");
     }
     if (RevocationLists.outdated(endorsed).isEmpty()
         && endorsed.getListsList().stream()

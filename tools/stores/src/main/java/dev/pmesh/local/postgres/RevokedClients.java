@@ -78,7 +78,7 @@ public record RevokedClients(PostgresNode node) {
     List<String> lacking =
         Stream.concat(
                 without(all, list -> RevocationLists.isWhole(list, all)).stream(),
-                RevocationLists.outdated(all).stream())
+                outdated(all).stream())
             .distinct()
             .toList();
     if (!lacking.isEmpty()) {
@@ -135,14 +135,29 @@ public record RevokedClients(PostgresNode node) {
   }
 
   /**
-   * Whether it lacks certificates that a namesake has signed for, and its key is none that this
-   * server needs. That may be retired, or an intermediate. With no list, all its clients are
+   * Whether it lacks certificates, and this server waits for no better one of its key. That may be
+   * retired, or an intermediate whose namesake has signed. With no list, all its clients are
    * refused.
    */
   private boolean isSuperseded(SignedList list, Revocations all) {
     return !RevocationLists.isWhole(list, all)
-        && !RevocationLists.outdated(all).contains(list.getIssuer())
+        && !outdated(all).contains(list.getIssuer())
         && authorities().allMatch(one -> RevocationLists.verified(list, one).isEmpty());
+  }
+
+  /**
+   * The authorities whose lists lack certificates, and whose clients this server may admit. One
+   * that it does not know could be an intermediate, unless those that it knows can have none.
+   */
+  private List<String> outdated(Revocations all) {
+    boolean knowsAll =
+        authorities().allMatch(one -> one.getBasicConstraints() == 0)
+            && without(all, list -> true).isEmpty();
+    List<String> known =
+        authorities().map(one -> RevocationLists.name(one.getSubjectX500Principal())).toList();
+    return RevocationLists.outdated(all).stream()
+        .filter(issuer -> !knowsAll || known.contains(issuer))
+        .toList();
   }
 
   /** The authorities that have signed no such list. */

@@ -22,7 +22,7 @@ class IntermediatesTest {
 
   @Test
   void aKeeperConfirmsARevocationOnlyOnceItsOwnIssuerHasSignedIt() throws Exception {
-    Authority root = Authority.open(dir.resolve("root"));
+    Authority root = ListsInForceTest.unconstrained(dir.resolve("root"));
     Authority issuing = Authority.open(dir.resolve("issuing"));
     RevokedClients database = database(root);
     Revocations earlier = issuing.endorse(root.endorse(revoking(issuing, 1)));

@@ -151,8 +151,44 @@ class ListsInForceTest {
     assertThat(Files.readAllLines(loaded)).filteredOn(line -> line.contains("BEGIN")).hasSize(3);
   }
 
+  @Test
+  void aLostAuthorityThatIsNoLongerTrustedHoldsUpNoLaterRevocation() throws Exception {
+    Authority lost = Authority.open(dir.resolve("lost"));
+    Identity thief = new Identity(Role.OPERATOR, "eve");
+    Credentials signedFor = lost.issue(thief, dir.resolve("first"));
+    Credentials unsigned = lost.issue(thief, dir.resolve("second"));
+    Credentials stolen = issue(Role.OPERATOR, "thief");
+    Revocations earlier =
+        RevocationLists.union(
+            lost.endorse(RevocationLists.of(signedFor.certificate())),
+            RevocationLists.of(unsigned.certificate()));
+    Revocations all = RevocationLists.union(earlier, revoking(stolen));
+    PostgresNode node = node("db");
+    HostAndPort address = HostAndPort.fromString(node.address());
+    node.create();
+    try (Child server = node.start()) {
+      new RevokedClients(node).shutOut(all);
+      assertThat(new Endpoint(address, stolen).answers()).isFalse();
+      assertThat(new Endpoint(address, issue(Role.OPERATOR, "ops")).answers()).isTrue();
+    }
+    // Its short list would admit the second certificate, were it trusted again.
+    Path loaded = node.dir().resolve("conf").resolve(RevokedClients.FOR_LIBPQ);
+    assertThat(Files.readAllLines(loaded)).filteredOn(line -> line.contains("BEGIN")).hasSize(1);
+
+    Credentials store = lost.issue(new Identity(Role.STORE, "old"), dir.resolve("old"));
+    PostgresNode trusting =
+        PostgresNode.of("old", dir.resolve("data-old"), "127.0.0.1", Ports.free(), store);
+    assertThatThrownBy(() -> new RevokedClients(trusting).shutOut(all))
+        .hasMessageContaining(RevocationLists.name(lost.name()));
+  }
+
   private Authority namesake(String folder) throws IOException {
-    Path home = Files.createDirectory(dir.resolve(folder));
+    return unconstrained(dir.resolve(folder));
+  }
+
+  /** An authority that may have intermediates. All have one name. */
+  static Authority unconstrained(Path home) throws IOException {
+    Files.createDirectory(home);
     Programs.run(
         List.of(
             "sh",
