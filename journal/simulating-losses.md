@@ -23,5 +23,6 @@ A rollback strikes only if most wardens have a later edition, which is what the 
 - It first asked the wardens' memory which revocations must return. The mutant that breaks recall empties that memory too, and survived 3,000 seeds.
 - It took a suspension of empty roots for a fault, in 12 of 6,000 seeds. A warden that the lost roots awaited had shown them its position, which is harmless.
 - In seed 810 of an older run it read the clock of a dead process whose host was suspended. The model sets such a clock to the end of the suspension at once, so a deadline seemed not to have passed.
+  Such commits were first left out. They are now judged by the host's boot clock. Adding the rest of the suspension to the reading would not do, as that gives the time at which it began.
 
 **Not covered.** Erasures, a second cell, an excused or late cell, a second control plane with a policy, and a rollback with an old disk of the lost time.

@@ -12,4 +12,4 @@
 
 **Cost.** A frozen warden adds up to 5 s to each reading of such a resume.
 
-**Test.** `HalfCellTest.twoWardensThatRestartedWithoutTheThirdGiveWhatTheyHaveAndHoldUpNoLease`.
+**Test.** `HalfCellTest.twoWardensThatRestartedWithoutTheThirdGiveWhatTheyHaveAndHoldUpNoLease`. `SilentCellsTest` shows the plain resume, and is expected to fail.

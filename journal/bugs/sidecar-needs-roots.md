@@ -8,3 +8,5 @@
 
 **A probe that stayed blocked.** An independent tester (a model) saw a public health probe blocked for 134 s, after the program had held a secret and restarted. No script survives.
 By reading, that is the sidecar's rule and no stall: a service that is not stateless keeps its label until it is `emptied`, and one under `--uid` for the life of its pod. Probe the program's own port.
+
+**Test.** `AbsentRootsTest` shows the refusal, and is expected to fail. Nothing shows the unexplained stall.

@@ -78,7 +78,7 @@ class TrueAnswersInFaultsTest extends InBrowser {
   @Test
   void aRootWithNoMajorityDoesNotPassItsPolicyOffAsCurrent() throws Exception {
     signIn(Role.AUDITOR);
-    eventually(() -> assertThat(statusOf("policy/categories")).isEqualTo(200L));
+    assertThat(statusOf("policy/categories")).isEqualTo(200L);
 
     mesh.nodes.get(1).close();
     mesh.nodes.get(2).close();

@@ -48,9 +48,7 @@ final class Reserving {
 
   /** A commit that was sent takes effect until its deadline, even if its sender has died. */
   void deliverForTheDead() {
-    all.stream()
-        .filter(enforcer -> !enforcer.alive())
-        .forEach(EnforcerProcess::deliverFlights);
+    all.stream().filter(enforcer -> !enforcer.alive()).forEach(EnforcerProcess::deliverFlights);
   }
 
   void file(Node from, Filing filing, Consumer<@Nullable Receipt> answer) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
+import dev.pmesh.cli.control.AdminCommandsTest;
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.Place;
@@ -120,6 +121,28 @@ class RevocationTest extends WholeSite {
     cluster.database(server).restore(dir.resolve("backup"));
     cluster = new Cluster(cluster.folder().topology(), 0, cluster.folder());
     cluster.start();
+    assertThatThrownBy(() -> logIn(server, stolen)).isInstanceOf(SQLException.class);
+    logIn(server, honest).close();
+  }
+
+  @Test
+  void aDatabaseConfirmsNothingUntilARootThatMayHaveIntermediatesHasAnAdminsWord()
+      throws Exception {
+    AdminCommandsTest.writeUnconstrainedRoot(
+        new ClusterFolder(dir.resolve("cluster")).authorityDir());
+    up(Shape.local(3, 1, 0, 1, false));
+    Credentials honest = cluster.folder().credentials(Role.OPERATOR);
+    Credentials stolen =
+        cluster.folder().authority().issue(honest.identity(), dir.resolve("stolen"));
+    Place server = Iterables.getOnlyElement(cluster.places(Kind.DATABASE));
+    String file = stolen.certFile().toString();
+
+    assertThat(pmesh(3, "control", "revoke", file))
+        .contains("not yet confirmed by " + server.name());
+    assertThat(cluster.folder().nodeDir(server).resolve("conf/revoked.conf")).isEmptyFile();
+    logIn(server, honest).close();
+
+    pmesh(0, "control", "revoke", file, "--intermediates-listed");
     assertThatThrownBy(() -> logIn(server, stolen)).isInstanceOf(SQLException.class);
     logIn(server, honest).close();
   }

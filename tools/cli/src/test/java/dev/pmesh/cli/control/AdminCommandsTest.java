@@ -40,7 +40,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class AdminCommandsTest {
+public class AdminCommandsTest {
   private static final String POLICY =
       """
       purposes: [matchmaking, ads]
@@ -160,7 +160,7 @@ class AdminCommandsTest {
     }
   }
 
-  private static void writeUnconstrainedRoot(Path folder) throws Exception {
+  public static void writeUnconstrainedRoot(Path folder) throws Exception {
     KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
     X500Principal name = new X500Principal("CN=company");
     Instant now = Instant.now();
