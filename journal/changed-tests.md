@@ -11,7 +11,7 @@ It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("r
 | The stall rule excuses `TOPIC ads` while two control nodes are down in a blackout | 4f5fbd3f | **Weaker** | The rule and the manual were changed to fit a failure: that consumer's allowed records may wait out the blackout, as may those of `TOPIC trainer` by now. The README states the exception, and the changelog's promise of "over a minute" does not. | Judge both flows by the old rule too, and report that as an expected failure. |
 | `Clients.piped` tries again if statements want the pool | 2e27e3e8, ed792a9b | **Weaker** | Values are checked in every try, but any use of the pool is forgiven, and only the test's timeout now limits the tries. So a fallback that happens once, as after a failover or a change of type, passes. | Try again only if a statement passed its time limit, and only once. |
 | The stand-in's `ShardLoader` waits 60 s for the roots, from 6 s | 0ec81624 | **Weaker**, in set-up | The limit was raised after failures that were not traced, so roots with no fault may be silent for a minute unnoticed. | Keep the patience, but time `raise`, and count over 6 s as a failure in the verdict. |
-| `TrueAnswersInFaultsTest` waits for all roots, and for its first answer | 5e091c60 | **Weaker**, slightly | The wait for all roots is sound, but healthy roots may now also fail the first requests. | Drop `eventually` around the first 200. |
+| `TrueAnswersInFaultsTest` waits for all roots, and for its first answer | 5e091c60 | Was weaker | The wait for all roots is sound, but healthy roots could also fail the first requests. The first must now succeed again. | |
 | The promise check's `Judge` demands only the half of a forbidden pair that the trainer holds; `StockKafkaClientsTest` expects an age after a city to be skipped | Recent | Intended; not in the changelog | Both had demanded [a forbidden combination](bugs/combination-passes-in-parts.md). Since c866f920 the judge fails a trainer or analyst that gets both halves. | |
 | `ConsentPageTest` applies its policy again when the roots ask for that | Recent | Intended; not in the changelog | Only that one message is retried, in set-up, since naming a table's members now makes earlier copies. | |
 | `ConsentPageTest`'s member has no markup in her id; `WithdrawnMembersTest` uses `Ids.AS_WRITTEN` | Recent | Intended; in the changelog | Such ids are now refused as mangled, and the page's escaping is still checked by a look-up. | |
@@ -37,12 +37,12 @@ It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("r
 
 ## From 1abab655 on
 
-An independent tester (a model) **read these changes and did not run them**, up to 9eee8b5f. The remedies for `UnapprovedChainsTest`, `DumpedMigrationsTest`, `GradualEnrolmentTest`, `RevokedNodeTest` and `UnseenLossesTest`, and part of those for `IntermediatesTest` and `IndirectLabelsTest`, were applied as proposed and not checked again. Those below are still to do. The verdicts on ad5c5fe9, 3aa29cc8, dcf42ad6 and 9e84f3cb are another such tester's.
+An independent tester (a model) **read these changes and did not run them**, up to 9eee8b5f. The remedies for `UnapprovedChainsTest`, `DumpedMigrationsTest`, `GradualEnrolmentTest`, `RevokedNodeTest` and `UnseenLossesTest`, and part of those for `IntermediatesTest` and `IndirectLabelsTest`, were applied as proposed and not checked again. The verdicts on ad5c5fe9, 3aa29cc8, dcf42ad6 and 9e84f3cb are another such tester's.
 
 | Change | Commit | Verdict | Why | To give the strictness back |
 | --- | --- | --- | --- | --- |
 | Under consent, the stand-in's consumers that write each member's row took batches of one, and its checker let any record's target explain its skip | fd0088d3 | Was weaker | They [have their sizes back](bugs/batches-block-others.md) since 43f411a7, and a target counts only where the record's flow reads it. The next section judges that commit's new excuse. | |
-| `IntermediatesTest`'s case of a root's first list is in `AdminCommandsTest`, with no database | 954994b0 | **Weaker**, slightly | It runs `control revoke` and asserts the lists in force, but no database makes it wait. | Run it with a database, and expect exit 3. |
+| `IntermediatesTest`'s case of a root's first list is in `AdminCommandsTest`, with no database | 954994b0 | Was weaker | No database made it wait. `RevocationTest` now runs it with one, and expects exit 3. | |
 | `IndirectLabelsTest` asks that a commit fail behind a lock, in place of a rollback's label | 8b2f5178 | Was weaker | It expected 55P03, but compared no rollback with the commit. Since 336324dc a second test demands the same row and label after both ends, with the guard closed. | |
 | `ThreadLocalsTest` expects a label after a reset to a computed value | 7e91f411, 92ea84c3 | Intended | That reset was the bug, and a constant's is still checked. A new case expects no label if a secret sets a flag to the value that it has. | |
 | `DepartingRowsTest` compares each moved row's first label; `GradualEnrolmentTest` tries to lower one row's label; `RestoredTablesTest` drops one trigger | c42f8181 | Intended | Old clients' writes now gain what they can read, and losing the other trigger counts as a restore. The labels are asserted as exactly. | |
@@ -59,7 +59,7 @@ An independent tester (a model) **read these changes and did not run them**, up 
 
 ## From 97e2d5a7 on
 
-An independent tester (a model) **read these changes and did not run them**, up to 8681e78c. It also read the new test classes, for races and for tests that assert nothing, and found none of the latter. The remedies for `HazardsTest`, `EmptyRootsWinTest`, `Restore`, `assertWithheld` and `HungPrimaryTest` were applied as proposed, and not checked again. Those for the stand-in's checker and the dead process are still to do.
+An independent tester (a model) **read these changes and did not run them**, up to 8681e78c. It also read the new test classes, for races and for tests that assert nothing, and found none of the latter. The remedies for `HazardsTest`, `EmptyRootsWinTest`, `Restore`, `assertWithheld` and `HungPrimaryTest` were applied as proposed, and not checked again. That for the stand-in's checker is still to do.
 
 | Change | Commit | Verdict | Why | To give the strictness back |
 | --- | --- | --- | --- | --- |
@@ -67,7 +67,7 @@ An independent tester (a model) **read these changes and did not run them**, up 
 | `EmptyRootsWinTest` brings the real root back without its warden | d8742253 | **Weaker** | The fault was changed after a failure. The changelog has the new suspension, but the old fault is no longer run, and only `KeptPositionTest` checks that rule, with no processes. | Add the case with `plane::start`. After the power cut, await the suspension, resume, and assert both verdicts. |
 | The stand-in's checker excuses a block that divides a batch | 43f411a7 | Was weaker | Each record is still owed, but the product's own name for the rule is the only proof. A needless block of one member's work passed under it. It is now excused only for a batch of several members. | |
 | The simulation's `Restore` lets roots with no policy suspend | d34e3c4f | **Weaker**, slightly | The cause needs a cell, but the three older runs of the fence have none, and are excused too. | Test `version > 0` only if `mesh.witnessed`. |
-| The simulation delivers nothing for a dead process while its host is suspended | 9e9a06db | **Weaker**, slightly | The model's clock [was wrong there](simulating-losses.md), but commits that truly precede their deadline are now left out too. | Deliver them, and add what is left of the suspension to the clock's reading. |
+| The simulation delivers nothing for a dead process while its host is suspended | 9e9a06db | Was weaker | The model's clock [was wrong there](simulating-losses.md), but commits that truly preceded their deadline were left out too. They are now delivered, by the host's boot clock. | |
 | Four tests of SQL expect `CONTENDED` for a timeout or conflict, and the two worlds count it as a block | de1e3226, 383662a2 | Intended; **weaker**, slightly | The changelog has the refusal. `assertBlocked` looked up the block's own record, and `assertWithheld` takes any new block. | Look up the id that follows `pmesh why` in the message. |
 | `HungPrimaryTest` kills the server that it paused, and waits for a hung one | 3060ef09 | Intended | A hung primary is now waited for while a copy is away. The second case still demands that a restart after a hang puts the disk in doubt. It has a race: if its second pause comes before the keeper ends a step, no second wait is logged. | For the race, first see the keeper's query of `pg_current_wal_flush_lsn` start twice in `pg_stat_activity`. |
 | `UnseenLossesTest` resumes without the audit; `ObservedExitsTest` makes its folder a setting; `HoldersTest` weaves a class in a library's package; `PositionTest` expects a topic's id; `OwnersCommandsTest` unenrols twice | Several | Intended | Each follows a new rule, and asserts as exactly. The changelog has each rule, though not that the id is kept with the offset. | |
