@@ -24,8 +24,9 @@ final class Effects {
       Pattern.compile(
           "(get|is|has|contains|peek|find|to|as|forEach|indexOf|equals|hashCode|size|length|charAt|sum"
               + "|\\w+Value|next|tryAdvance|\\w*[iI]terator|stream|keySet|values|entrySet|wait|notify|close|flush"
-              + "|fire|send|publish|execute|handle|invoke|run|call|apply|test|validate|verify|check|assert"
-              + "|convert|parse|process|render|encode|decode|matches|lock|unlock|acquire|release)([A-Z].*)?");
+              + "|fire|send|publish|execute|handle|invoke|run|call|test|validate|verify|check|assert"
+              + "|convert|parse|process|render|encode|decode|matches|lock|unlock|acquire|release)([A-Z].*)?"
+              + "|apply(To|As[A-Z].*)?");
 
   private static final Pattern BY_KEY =
       Pattern.compile(

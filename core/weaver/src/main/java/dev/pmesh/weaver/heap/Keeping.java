@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.heap;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Treatment;
@@ -7,6 +8,7 @@ import dev.pmesh.weaver.runtime.Reflected;
 import java.io.Flushable;
 import java.lang.reflect.Proxy;
 import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ final class Keeping {
   private static final Pattern FILLS =
       Pattern.compile("(write|append|print|set|add)(ln|f|[A-Z].*)?");
   private static final Pattern COUNTS = Pattern.compile("availablePermits|drainPermits|toString");
+  private static final Pattern COMES = Pattern.compile("countDown|arrive.*|(bulkR|r)egister");
   private static final Pattern TAKES_DATA =
       Pattern.compile(
           ".*(\\[|Ljava/(lang/(String|Object|CharSequence)|util/(Map|List|Set|Collection)"
@@ -54,6 +57,9 @@ final class Keeping {
           ? stamping(call, null)
           : call.isNamed(COUNTS) ? backing.reading : null;
     }
+    if (Role.TALLY.covers(type)) {
+      return call.isNamed(COMES) ? coming(call) : call.isNamed(GETS) ? backing.reading : null;
+    }
     if (Thread.class.isAssignableFrom(type)) {
       return ofThread(call, backing);
     }
@@ -79,6 +85,18 @@ final class Keeping {
       return stamping(call, call.isUsed() ? backing.reading : null);
     }
     return !ofJdk || call.isNamed(GETS) ? backing.reading : null;
+  }
+
+  /** A thread that has left its zones only tells that it is over, as its end would. */
+  private static Effect coming(Call call) {
+    return (tally, first, last) -> {
+      boolean isOpen =
+          tally.getClass() == CountDownLatch.class && ((CountDownLatch) tally).getCount() == 0;
+      if (!isOpen && Custody.peekZone() != null) {
+        Stamps.write(tally, call);
+      }
+      return null;
+    };
   }
 
   private static Effect writing(Call call) {

@@ -53,6 +53,8 @@ enum Role {
       "org.apache.kafka.common.utils.(internals.)?ByteBufferOutputStream"),
   /** Plumbing that keeps the sum of the numbers that it is given. */
   COUNTER("java.util.concurrent.Semaphore"),
+  /** Plumbing that keeps the number of those who have come. */
+  TALLY("java.util.concurrent.(CountDownLatch|Phaser)"),
   /** It keeps the first of equal objects, for all who bring another. */
   INTERNER("com.google.common.collect.Interner"),
   /** It passes on what it is given and keeps none, though its methods sound as if they stored. */

@@ -21,6 +21,9 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.channels.Channels;
+import java.text.DecimalFormat;
+import java.text.MessageFormat;
+import java.text.SimpleDateFormat;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,6 +31,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLParameters;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -112,6 +117,31 @@ class PlumbingTest extends PlacesFixture {
         () -> new Semaphore(0), (all, s) -> all.release(s.length()), Semaphore::availablePermits);
     assertCarries(
         Exception::new, (all, s) -> all.addSuppressed(new Exception(s)), Exception::getSuppressed);
+  }
+
+  @Test
+  void aFormatKeepsThePatternThatIsAppliedToIt() throws Exception {
+    assertCarries(
+        () -> new MessageFormat(""), MessageFormat::applyPattern, MessageFormat::toPattern);
+    assertCarries(DecimalFormat::new, (all, s) -> all.applyPattern(s + "0"), all -> all.format(1));
+    assertCarries(
+        SimpleDateFormat::new,
+        (all, s) -> all.applyLocalizedPattern("'" + s + "'"),
+        SimpleDateFormat::toPattern);
+  }
+
+  @Test
+  void aLatchCountsThoseWhoCame() throws Exception {
+    assertCarries(
+        () -> new CountDownLatch(2), (all, s) -> all.countDown(), CountDownLatch::getCount);
+    assertCarries(() -> new Phaser(2), (all, s) -> all.arrive(), Phaser::getArrivedParties);
+    CountDownLatch open = new CountDownLatch(0);
+    request(
+        () -> {
+          readReligion();
+          open.countDown();
+        });
+    assertDoesNotRaise(() -> assertThat(open.getCount()).isZero());
   }
 
   @Test
