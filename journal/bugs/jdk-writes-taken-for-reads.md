@@ -13,4 +13,14 @@ A zone that comes to a latch or phaser stamps it, for those who ask for its numb
 
 **Cost.** A framework's void `applyDefaults` and the like now count as writes.
 
-**Tests.** `PlumbingTest.aFormatKeepsThePatternThatIsAppliedToIt` and `aLatchCountsThoseWhoCame`. The finder's script failed without the fix and passes with it.
+**The other seven misses** are of the kinds in [unseen-places](unseen-places.md). One is mended: a nested builder of protobuf's own messages now leads to those around it, two levels deep. No fix was built for these:
+
+| Miss | Why it stays |
+| --- | --- |
+| A singleton that is registered with a bean factory, or a text with a message source, and then asked of the context | A context could lead to its factory. But `autowireBean` counts as a write, so one labelled call would raise all who ask the context for anything |
+| The name of a cache that `getCache` made | `@Cacheable` makes caches in whichever request comes first. A job that lists and clears them would gain that label, and give it to every cache |
+| The calendar of a shared date format after `parse` | Each later `format` would be raised, though it overwrites that calendar |
+| A shared iterator's position | Each step of a labelled loop would be a write, and an iterator shares its collection's stamp |
+| When a task in a scheduled pool's queue is due | A future has only the label of its outcome, so that a monitor may walk over a pool's queue |
+
+**Tests.** `OpenBugsTest` has the first and the iterator as expected failures. `PlumbingTest.aFormatKeepsThePatternThatIsAppliedToIt` and `aLatchCountsThoseWhoCame`. The finder's script failed without the fix and passes with it.

@@ -17,6 +17,7 @@ import io.netty.util.AttributeKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.springframework.context.PayloadApplicationEvent;
 import org.springframework.context.event.SimpleApplicationEventMulticaster;
+import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.core.env.StandardEnvironment;
 
 /** Values that reach another request with too low a label, or too high a one. */
@@ -166,6 +168,28 @@ class OpenBugsTest extends MeshFixture {
   void aFrameworksStateBehindAQuestion() throws Exception {
     request(() -> AttributeKey.valueOf(readReligion()));
     boolean raised = raises(() -> assertThat(AttributeKey.exists(FAITH)).isTrue());
+    ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
+  }
+
+  @Test
+  void aFrameworksStateThatAnotherObjectHandsOut() throws Exception {
+    try (var context = new GenericApplicationContext()) {
+      context.refresh();
+      request(() -> context.getBeanFactory().registerSingleton("faith", readReligion()));
+      boolean raised = raises(() -> assertThat(context.getBean("faith")).isEqualTo(FAITH));
+      ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
+    }
+  }
+
+  @Test
+  void thePositionOfASharedIterator() throws Exception {
+    ListIterator<String> cursor = List.of("tea", FAITH).listIterator();
+    request(
+        () -> {
+          String faith = readReligion();
+          while (!cursor.next().equals(faith)) {}
+        });
+    boolean raised = raises(() -> assertThat(cursor.previous()).isEqualTo(FAITH));
     ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
   }
 

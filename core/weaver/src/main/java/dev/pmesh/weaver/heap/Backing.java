@@ -65,11 +65,15 @@ final class Backing {
           "io.netty.buffer.UnpooledHeapByteBuf.array",
           "io.netty.buffer.UnpooledDirectByteBuf.buffer");
 
-  /** The fields by which a DOM's node leads to its document, and a slice to Netty's buffer. */
+  /**
+   * The fields by which a DOM's node leads to its document, a slice to Netty's buffer, and a nested
+   * builder to the one around it.
+   */
   private static final Pattern TO_THE_WHOLE =
       Pattern.compile(
           ".*\\.xerces\\.internal\\.dom\\.\\w+ (ownerDocument|ownerNode|rootNode)"
-              + "|io\\.netty\\.buffer\\.ByteBuf (buffer|buf|parent)");
+              + "|io\\.netty\\.buffer\\.ByteBuf (buffer|buf|parent)"
+              + "|com\\.google\\.protobuf\\.\\w+\\$Builder(Parent (builderP|p)arent| this\\$0)");
 
   private static final PerClass<Backing> BY_CLASS =
       new PerClass<>() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import ch.qos.logback.classic.LoggerContext;
 import com.google.common.collect.Interners;
+import com.google.protobuf.ListValue;
+import com.google.protobuf.Value;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -142,6 +144,14 @@ class PlumbingTest extends PlacesFixture {
           open.countDown();
         });
     assertDoesNotRaise(() -> assertThat(open.getCount()).isZero());
+  }
+
+  @Test
+  void aMessagesBuilderHasTheLabelsOfThoseNestedInIt() throws Exception {
+    assertCarries(
+        () -> Value.newBuilder().setListValue(ListValue.getDefaultInstance()),
+        (all, s) -> all.getListValueBuilder().addValuesBuilder().setStringValue(s),
+        Value.Builder::build);
   }
 
   @Test
