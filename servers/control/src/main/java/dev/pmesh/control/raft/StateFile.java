@@ -4,7 +4,6 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.pmesh.protocol.wire.RootState;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,9 +56,16 @@ public final class StateFile {
 
   /** Durable, and all or nothing. */
   public static void write(Path file, RootState state) throws IOException {
-    try (OutputStream out = new AtomicFileOutputStream(file.toFile())) {
-      out.write(encode(state).toByteArray());
+    byte[] bytes = encode(state).toByteArray();
+    var out = new AtomicFileOutputStream(file.toFile());
+    try {
+      out.write(bytes);
+    } catch (IOException e) {
+      // Closing would put the part that was written in the file's place.
+      out.abort();
+      throw e;
     }
+    out.close();
     force(file.toAbsolutePath().resolve("..").normalize());
   }
 

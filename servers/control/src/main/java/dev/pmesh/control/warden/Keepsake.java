@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,7 @@ final class Keepsake {
   private static final Logger LOG = LoggerFactory.getLogger(Keepsake.class);
 
   private final Path file;
+  private @Nullable RootState unwritten;
 
   /** Each control plane has a file of its own. */
   Keepsake(Path dir, String name, long lineage) {
@@ -48,11 +50,23 @@ final class Keepsake {
     return RootState.getDefaultInstance();
   }
 
+  /** If the disk does not take it, {@link #catchUp} tries again. */
   void write(RootState.Builder part) {
+    boolean wasFailing = unwritten != null;
+    unwritten = part.setFormat(Ledger.FORMAT).build();
     try {
-      StateFile.write(file, part.setFormat(Ledger.FORMAT).build());
+      StateFile.write(file, unwritten);
+      unwritten = null;
     } catch (IOException e) {
-      LOG.warn("Cannot write {}: {}", file, e.toString());
+      if (!wasFailing) {
+        LOG.warn("Cannot write {} for now: {}", file, e.toString());
+      }
+    }
+  }
+
+  void catchUp() {
+    if (unwritten != null) {
+      write(unwritten.toBuilder());
     }
   }
 }

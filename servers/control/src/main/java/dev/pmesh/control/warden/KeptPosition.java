@@ -6,6 +6,7 @@ import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Stretches;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * A warden's position, on its disk. It is a witness against roots that went back while the warden
@@ -16,6 +17,7 @@ final class KeptPosition {
   private final long lineage;
   private Position position;
   private boolean hasServed;
+  private List<Keepsake> others = List.of();
 
   KeptPosition(Path dir, long lineage) {
     this.lineage = lineage;
@@ -31,12 +33,19 @@ final class KeptPosition {
   void note(Position held, Stretches history) {
     if (!hasServed) {
       hasServed = true;
-      file.ofOthers().forEach(this::outdate);
+      others = file.ofOthers();
+      others.forEach(this::outdate);
     }
     if (held.getEdition() > position.getEdition() && Histories.accountsFor(history, position)) {
       position = held;
       write(file, held);
     }
+  }
+
+  /** Writes what the disk has refused so far. */
+  void catchUp() {
+    file.catchUp();
+    others.forEach(Keepsake::catchUp);
   }
 
   /** Another control plane lacks all that this one acknowledges, and must suspend if it returns. */

@@ -79,6 +79,11 @@ final class Registrar {
     }
   }
 
+  /** Writes what the disk has refused so far. */
+  void catchUp() {
+    file.catchUp();
+  }
+
   /**
    * Whether these wardens may have taken the cell over in commits that the roots have lost. Those
    * that stopped before such a loss, or saw others take over, would hide their successors' audit.

@@ -249,6 +249,7 @@ public final class WardenNode implements Closeable {
     long shownTo = 0;
     long behindIn = 0;
     while (running) {
+      kept.catchUp();
       Position held = warden.holder().position();
       if (held.getEdition() > saved) {
         Wills.lookNow();
@@ -296,6 +297,9 @@ public final class WardenNode implements Closeable {
     while (running) {
       Directory known = directory();
       Position before = stopped;
+      if (registrar != null) {
+        registrar.catchUp();
+      }
       try {
         if (before != null && known.getRevision() > reconciled) {
           if (registrar == null) {
