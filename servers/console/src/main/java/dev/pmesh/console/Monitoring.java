@@ -49,6 +49,8 @@ record Monitoring(ControlNode node) {
     }
     if (audit != null && !audit.stats().writable()) {
       problems.add("the audit disk is full or failing");
+    } else if (status.getAudit().getSealed() && !status.getAudit().getWritable()) {
+      problems.add("the folder is a retired cell's, and takes no records");
     }
     return problems;
   }

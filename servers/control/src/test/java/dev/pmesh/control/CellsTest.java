@@ -20,6 +20,10 @@ import dev.pmesh.protocol.admin.CellRetirement;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.CellEntry;
+import dev.pmesh.protocol.wire.NodeStatus;
+import io.grpc.StatusRuntimeException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +102,22 @@ class CellsTest {
             .until(() -> reader.find(confirmed, record -> found.add(record.id())).complete());
         assertThat(found).isEqualTo(confirmed);
       }
+
+      for (int i = 0; i < extra.size(); i++) {
+        Files.move(plane.folder(extra.get(i)), plane.folder("reused-" + i));
+      }
+      for (String warden : plane.addCell("reused")) {
+        await().atMost(Plane.LONG).until(() -> isUnfit(plane.status(warden)));
+      }
+      assertThatThrownBy(
+              () -> new CellRetirement(plane.impatient("c0"), "cell0", "reused").run(step -> {}))
+          .isInstanceOf(StatusRuntimeException.class);
+      assertThat(plane.admin.directory().getCells(0).getState()).isEqualTo(CellEntry.State.ACTIVE);
     }
+  }
+
+  private static boolean isUnfit(NodeStatus warden) {
+    return warden.getAudit().getSealed() && !warden.getAudit().getWritable();
   }
 
   /**

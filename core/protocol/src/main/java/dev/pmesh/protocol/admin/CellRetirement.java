@@ -47,7 +47,7 @@ public final class CellRetirement {
     if (entry(before, heir).filter(e -> e.getState() == CellEntry.State.ACTIVE).isPresent()
         && entry(before, cell).filter(e -> e.getState() == CellEntry.State.ACTIVE).isPresent()) {
       await(progress, "an answer", cell, node -> true);
-      await(progress, "an answer", heir, node -> true);
+      await(progress, "an answer", heir, node -> node.hasAudit() && !node.getAudit().getSealed());
     }
     advance(CellEntry.State.RETIRING);
     if (entry(admin.status(), cell)
@@ -143,11 +143,18 @@ public final class CellRetirement {
             .map(Endpoint::getName)
             .toList();
     return status.getNodesList().stream()
-        .filter(node -> node.hasAudit() && !node.getAudit().getWritable())
-        .map(node -> node.getNode().getName())
-        .filter(heirs::contains)
+        .filter(node -> node.hasAudit() && heirs.contains(node.getNode().getName()))
+        .filter(node -> !node.getAudit().getWritable() || node.getAudit().getSealed())
         .findFirst()
-        .map(warden -> "the disk of " + warden + " is full or failing; make room and try again");
+        .map(CellRetirement::unfit);
+  }
+
+  private static String unfit(NodeStatus warden) {
+    String why =
+        warden.getAudit().getSealed()
+            ? "%s has a retired cell's folder, and takes no records; see 'pmesh status'"
+            : "the disk of %s is full or failing; make room and try again";
+    return why.formatted(warden.getNode().getName());
   }
 
   private static Optional<CellEntry> entry(ClusterStatus status, String name) {

@@ -20,5 +20,9 @@ class CellRetirementTest {
     assertThat(CellRetirement.obstacle(status.build(), "full", "roomy")).isEmpty();
     assertThat(CellRetirement.obstacle(status.build(), "roomy", "full"))
         .hasValueSatisfying(cause -> assertThat(cause).contains("full-0 is full"));
+
+    status.getNodesBuilder(0).getAuditBuilder().setSealed(true);
+    assertThat(CellRetirement.obstacle(status.build(), "full", "roomy"))
+        .hasValueSatisfying(cause -> assertThat(cause).contains("roomy-0", "retired cell"));
   }
 }

@@ -62,11 +62,21 @@ public final class AuditHandover {
     }
     AuditNode.Stats stats = audit.stats();
     return status
-        .setWritable(stats.writable())
+        .setWritable(stats.writable() && !isSealedForAnother())
         .putAllRefusals(stats.refusals())
         .setCaughtUp(stats.caughtUp())
         .setRepairLagMillis(stats.repairLag().toMillis())
         .build();
+  }
+
+  /** Whether the folder is a retired cell's, while this cell is expected to take records. */
+  private boolean isSealedForAnother() {
+    return sealed
+        && directory.get().getCellsList().stream()
+            .anyMatch(
+                entry ->
+                    entry.getName().equals(cell.name())
+                        && entry.getStateValue() < CellEntry.State.SEALED_VALUE);
   }
 
   /** Whether this cell confirms no more records. */

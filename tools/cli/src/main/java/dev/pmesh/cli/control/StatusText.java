@@ -97,6 +97,13 @@ final class StatusText {
                 lines.add(
                     "Warden %s is behind with the audit. Check its links to the other wardens."
                         .formatted(node.getNode().getName())));
+    status.getNodesList().stream()
+        .filter(node -> node.getAudit().getSealed() && !node.getAudit().getWritable())
+        .forEach(
+            node ->
+                lines.add(
+                    "Warden %s has a retired cell's folder, and takes no records. If it is to serve a new cell, stop it and delete the file 'sealed' there."
+                        .formatted(node.getNode().getName())));
     for (String cell : status.getDirectory().getUnreadCellsList()) {
       lines.add(
           "Cell %s has turned up after a resume. No leases until two wardens of each cell have given the members' choices back, or 'pmesh policy apply --resume --without-audit'."
