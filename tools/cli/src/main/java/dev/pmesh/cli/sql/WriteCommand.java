@@ -72,10 +72,11 @@ public final class WriteCommand implements Subcommand {
     if (tables.isEmpty() && !declared.isPublic) {
       throw new IllegalArgumentException("name each table that gains the label with --table");
     }
-    try (Connection operator = database.connect(control)) {
+    try (Connection operator = database.connect(control);
+        Decisions admin = new Decisions(control)) {
       ProcessBuilder program = new ProcessBuilder(command).inheritIO();
       program.environment().putAll(database.environment(control, operator));
-      Loader loader = declare(operator);
+      Loader loader = declare(operator, admin);
       String option = "-c " + Loader.SETTING + "=" + loader.declaration();
       program.environment().merge("PGOPTIONS", option, (given, own) -> given + " " + own);
       int code = RunCommand.run(program);
@@ -94,20 +95,18 @@ public final class WriteCommand implements Subcommand {
     }
   }
 
-  private Loader declare(Connection operator) throws SQLException {
-    try (Decisions admin = new Decisions(control)) {
-      Policy policy = admin.policy();
-      Label label = policy.label(declared.categories);
-      Loader loader = new Loader(operator, admin.registry(), policy, admin.who(), admin::record);
-      Map<String, Label> labels =
-          Maps.toMap(tables.isEmpty() ? loader.tables() : tables, table -> label);
-      if (onlyRows) {
-        loader.declareRows(labels);
-      } else {
-        loader.declare(labels);
-      }
-      output.note("Declared (audit id " + admin.firstId() + ")");
-      return loader;
+  private Loader declare(Connection operator, Decisions admin) throws SQLException {
+    Policy policy = admin.policy();
+    Label label = policy.label(declared.categories);
+    Loader loader = new Loader(operator, admin.registry(), policy, admin.who(), admin::record);
+    Map<String, Label> labels =
+        Maps.toMap(tables.isEmpty() ? loader.tables() : tables, table -> label);
+    if (onlyRows) {
+      loader.declareRows(labels);
+    } else {
+      loader.declare(labels);
     }
+    output.note("Declared (audit id " + admin.firstId() + ")");
+    return loader;
   }
 }

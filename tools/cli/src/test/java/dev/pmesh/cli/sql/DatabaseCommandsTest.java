@@ -11,6 +11,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.local.postgres.Binaries;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -24,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DatabaseCommandsTest extends OnALocalCluster {
+  private static final String TOKEN = "sql/members/token";
   private static final String POLICY =
       """
       purposes: [matchmaking, ads]
@@ -123,7 +125,12 @@ class DatabaseCommandsTest extends OnALocalCluster {
     assertThat(psql(1, insert, "--table=unlisted", "--public")).contains("Declared");
     assertThat(psql(1, insert, "--table=nots", "--public"))
         .contains("no enrolled table is named nots");
-    psql(0, insert, "--public");
+    try (AdminClient admin =
+        new AdminClient(cluster().credentials(Role.ADMIN), cluster().controlAddresses())) {
+      byte[] token = admin.registry().get(TOKEN).orElseThrow();
+      assertThat(psql(0, insert, "--public")).doesNotContain("can pass for a crash");
+      assertThat(admin.registry().get(TOKEN).orElseThrow()).isNotEqualTo(token);
+    }
     psql(
         0,
         "-cUPDATE notes SET body = 'sikh' WHERE id = 3",
