@@ -59,6 +59,9 @@ class PythonHttpTest extends Scenario {
                   return self.end_headers()
               if self.path == '/slow':
                   threading.Event().wait(3)
+              if self.path == '/quiet':
+                  self.wfile.write(b'HTTP/1.1 200 OK\\r\\nTransfer-Encoding: chunked\\r\\n\\r\\n')
+                  return self.wfile.write(b'5\\r\\n%s\\r\\n0\\r\\n\\r\\n' % input().encode())
               if self.path.startswith('/poll'):
                   if self.path == '/poll-begun':
                       self.wfile.write(b'HTTP/1.1 200 OK\\r\\nTransfer-Encoding: chunked\\r\\n\\r\\n1\\r\\na\\r\\n')
@@ -429,6 +432,23 @@ class PythonHttpTest extends Scenario {
     await().atMost(Duration.ofMinutes(1)).until(told::ready);
     assertThat(model.python.line()).isEqualTo("caller gone");
     await().atMost(PATIENCE).until(() -> !isRunning("HttpProxy.exchange"));
+  }
+
+  @Test
+  void aStreamsHeadComesBeforeItsFirstEvent() throws Exception {
+    Instance model = start("model");
+    Rig.Running caller =
+        ask(
+            model,
+            """
+            proxy.request('GET', 'http://model/quiet')
+            answer = proxy.getresponse()
+            print(answer.status)
+            print(answer.read().decode())
+            """);
+    assertThat(caller.line()).isEqualTo("200");
+    model.python.tell("event");
+    assertThat(caller.lines()).containsExactly("event");
   }
 
   @Test

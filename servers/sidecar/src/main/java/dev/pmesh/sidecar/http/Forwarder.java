@@ -246,6 +246,10 @@ final class Forwarder extends HttpServlet {
     }
     HttpEntity body = answer.head().getEntity();
     if (body != null) {
+      if (body.getContentLength() < 0) {
+        // A stream's first event may be long in coming.
+        response.flushBuffer();
+      }
       HttpLine.copy(from.body(body, method), body.getContentLength(), response.getOutputStream());
     }
   }

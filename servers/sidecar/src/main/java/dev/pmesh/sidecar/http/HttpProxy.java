@@ -227,6 +227,9 @@ public final class HttpProxy implements Door.Service {
         }
         connection.sendResponseHeader(response);
         if (hasBody) {
+          if (length < 0) {
+            connection.flush();
+          }
           connection.sendResponseEntity(response);
         }
         connection.flush();
