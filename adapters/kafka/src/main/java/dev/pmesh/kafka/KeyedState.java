@@ -13,12 +13,15 @@ import dev.pmesh.kafka.internal.state.Entries;
 import dev.pmesh.kafka.internal.state.Entries.Entry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Screen;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
@@ -60,7 +63,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         view -> {
           Entry entry = view.get(bytes);
           view.wasReadBy(zone, bytes);
-          touch(zone, bytes, entry);
+          touch(zone, labelOf(bytes, entry));
           return Optional.ofNullable(entry.value()).map(this::value);
         });
   }
@@ -87,7 +90,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         zone,
         true,
         view -> {
-          touch(zone, key, view.get(key));
+          touch(zone, labelOf(key, view.get(key)));
           view.put(zone, key, value);
           return key;
         });
@@ -108,7 +111,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
    * Visits each entry in a zone of its own, for a timer that emits them. An entry that is blocked,
    * or whose action is, is audited and passed over. The caller can keep what the actions saw, so
    * its zone gains all their labels and those of removed keys, and each entry's zone starts from
-   * that. Entries with fewer categories come first.
+   * that. Entries with fewer categories come first, and among those the members who refuse less.
    */
   public void forEach(BiConsumer<K, V> action) {
     Zone caller = Refusals.zoneIn(gate);
@@ -130,10 +133,12 @@ public final class KeyedState<K, V> implements AutoCloseable {
       view.wasReadBy(zone, key);
       try (Scope scope = zone.bind()) {
         // A removal is touched as well, since the caller learns of it by the key's absence.
-        touch(zone, key, entry);
+        Label label = labelOf(key, entry);
+        boolean erased = isErased(key, label);
+        touch(zone, erased ? label.apartFromConsent() : label);
         caller.join(zone.label(), topic.name);
         byte[] value = entry.value();
-        if (value != null) {
+        if (value != null && !erased) {
           action.accept(
               keys.deserializer().deserialize(topic.name, key.get().clone()), value(value));
         }
@@ -148,19 +153,49 @@ public final class KeyedState<K, V> implements AutoCloseable {
     }
   }
 
-  /** So that a public entry never gains the label of another. */
-  private List<Bytes> lowestFirst(Entries.View view) {
-    Policy policy = gate.policy();
-    Comparator<Label> lowest =
-        Comparator.comparingInt(
-            label -> label.equals(Label.PUBLIC) ? -1 : policy.categories(label).size());
-    return view.keys().stream()
-        .sorted(Comparator.comparing(key -> view.get(key).label(), lowest))
-        .toList();
+  /** Her key has no value whatever it had, so passing it tells nothing of her. */
+  private boolean isErased(Bytes key, Label label) {
+    Topic.Rules rules = topic.under(gate.policy());
+    return rules.hasErasures()
+        && rules.isErased(label, key.get(), new byte[0], new RecordHeaders());
   }
 
-  private void touch(Zone zone, Bytes key, Entry entry) {
-    Label label = topic.under(gate.policy()).onRead(entry.label(), key.get(), new RecordHeaders());
+  private record Turn(Bytes key, int categories, long refusals) {}
+
+  /** So that a public entry never gains another's label, nor a member an equal's withdrawal. */
+  private List<Bytes> lowestFirst(Entries.View view) {
+    Policy policy = gate.policy();
+    List<Screen> purposes =
+        policy.rules().consent().names().stream()
+            .map(purpose -> policy.consent().screenFor(List.of(purpose)))
+            .toList();
+    List<Turn> turns = new ArrayList<>();
+    for (Bytes key : view.keys()) {
+      Entry entry = view.get(key);
+      Label own = entry.label();
+      turns.add(
+          new Turn(
+              key,
+              own.equals(Label.PUBLIC) ? -1 : policy.categories(own).size(),
+              purposes.isEmpty() ? 0 : refusals(labelOf(key, entry).subjects(), purposes)));
+    }
+    turns.sort(Comparator.comparingInt(Turn::categories).thenComparingLong(Turn::refusals));
+    return turns.stream().map(Turn::key).toList();
+  }
+
+  private static long refusals(Subjects whose, List<Screen> purposes) {
+    OptionalLong member = whose.only();
+    if (member.isEmpty()) {
+      return whose.equals(Subjects.NOBODY) ? -1 : purposes.size();
+    }
+    return purposes.stream().filter(purpose -> !purpose.admits(member.getAsLong())).count();
+  }
+
+  private Label labelOf(Bytes key, Entry entry) {
+    return topic.under(gate.policy()).onRead(entry.label(), key.get(), new RecordHeaders());
+  }
+
+  private void touch(Zone zone, Label label) {
     gate.check(label, topic.target, topic.qualified, zone.id());
     Label both = label.join(zone.label());
     List<AuditEvent.Entry> parts = new ArrayList<>();

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.policy.Label;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,6 +158,64 @@ class ErasedRecordsTest extends KafkaScenario {
       assertThat(state.get("7")).isEmpty();
       assertThat(rebuilt.get("8")).contains("his");
     }
+  }
+
+  @Test
+  void neitherHerErasureNorAWithdrawalKeepsTheOthersEntriesFromAds() {
+    nameMembersBy("key");
+    String log = broker.changelog(1);
+    var state = open(log);
+    for (int member = 1; member <= 6; member++) {
+      try (Scope scope = zone("worker", "city")) {
+        state.put("" + member, "a town");
+      }
+    }
+    mesh.erase(2);
+    assertThat(sentToAds(state)).containsExactlyInAnyOrder("1", "3", "4", "5", "6", "the caller");
+    try (Scope scope = zone("worker")) {
+      state.put("1", "with her tombstone");
+    }
+    assertThat(sentToAds(open(log)))
+        .containsExactlyInAnyOrder("1", "3", "4", "5", "6", "the caller");
+    mesh.withdraw(3, "ads");
+    assertThat(sentToAds(state)).containsExactlyInAnyOrder("1", "4", "5", "6");
+  }
+
+  @Test
+  void herTombstoneDoesNotTakeTheMemberWhoseRecordCameNext() {
+    nameMembersBy("key");
+    var state = open(broker.changelog(1));
+    try (Scope scope = zone("worker", "city")) {
+      state.put("2", "old");
+    }
+    mesh.erase(2);
+    closing(
+        consumer("worker", events)
+            .deadLetters(broker.topic("dead", 1))
+            .start(record -> state.put(record.key(), record.value())));
+    emitFor("3", "his");
+    awaitCommitted(1);
+    mesh.grant(2, "ads");
+    emitFor("2", "new");
+    awaitCommitted(2);
+    mesh.withdraw(3, "ads");
+    assertThat(sentToAds(state)).containsExactly("2");
+  }
+
+  private List<String> sentToAds(KeyedState<String, String> state) {
+    Gate gate = mesh.enforcer("worker").gate();
+    List<String> sent = new ArrayList<>();
+    try (Scope scope = zone("worker")) {
+      state.forEach(
+          (key, value) -> {
+            Label unused = gate.send(gate.target("ads"));
+            sent.add(key);
+          });
+      if (gate.allows(mesh.policy(), Zone.current().label(), gate.target("ads"))) {
+        sent.add("the caller");
+      }
+    }
+    return sent;
   }
 
   @Test

@@ -186,6 +186,7 @@ public final class Entries implements AutoCloseable {
         for (Change change : changes) {
           draft.writes.put(change.key(), change);
         }
+        draft.asked.add(key);
       }
     }
 
@@ -218,6 +219,9 @@ public final class Entries implements AutoCloseable {
     private final Attempt attempt;
     private final Map<Bytes, Change> writes = new LinkedHashMap<>();
 
+    /** The keys that the handler has written. The other writes are erased members' tombstones. */
+    private final Set<Bytes> asked = new HashSet<>();
+
     /** What went into the call's transaction. */
     private List<Change> sent = List.of();
 
@@ -232,6 +236,9 @@ public final class Entries implements AutoCloseable {
     private Change decided(Change write) {
       Entry entry = write.entry();
       Label label = attempt.decides ? attempt.zone.decides(write.zone(), entry.label) : entry.label;
+      if (!asked.contains(write.key())) {
+        label = label.apartFromConsent();
+      }
       requireTaken(attempt.zone, label);
       return new Change(write.zone(), write.key(), new Entry(label, entry.value));
     }
