@@ -2,6 +2,7 @@ package dev.pmesh.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,11 @@ class ChangedTopicsTest extends KafkaScenario {
     broker.brokers.createTopics(Map.of(events, 1));
     gateway = producer("gateway");
     List.of(values).forEach(this::emit);
+  }
+
+  private KeyedState<String, String> newState() {
+    var log = new TopicPartition(broker.changelog(1), 0);
+    return closing(kafka("worker").state(log, Serdes.String(), Serdes.String()));
   }
 
   private OffsetAndMetadata committed() {
@@ -72,6 +79,61 @@ class ChangedTopicsTest extends KafkaScenario {
     until(() -> seen.contains(later[count - 1]));
     assertThat(seen.subList(2, seen.size())).startsWith(later);
     awaitCommitted(count);
+  }
+
+  /** The first topic's last record is committed only when that topic is gone. */
+  @ParameterizedTest
+  @CsvSource({"classic, true", "classic, false", "consumer, true", "consumer, false"})
+  void soIsOneWhoseOffsetsAreCommittedInTransactions(String protocol, boolean withState) {
+    var state = newState();
+    var builder = consumer("worker", events).settings(Map.of("group.protocol", protocol));
+    List.of("a", "b").forEach(this::emit);
+    closing(
+        (withState ? builder : builder.transactions(transactional(Map.of())))
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  if (record.value().equals("b")) {
+                    released.join();
+                  }
+                  if (withState) {
+                    state.put(record.value(), "seen");
+                  }
+                }));
+    until(() -> seen.contains("b"));
+    remakeWith("x", "y", "z");
+    release();
+    until(() -> seen.containsAll(List.of("x", "y", "z")));
+    awaitCommitted(3);
+  }
+
+  @Test
+  void aTransactionWhoseInputIsDeletedForGoodHoldsTheOtherTopics() {
+    String other = broker.topic("other", 1);
+    List<String> errors = errors();
+    var state = newState();
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .topics(events, other)
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  released.join();
+                  state.put(record.value(), "seen");
+                }));
+    until(() -> seen.contains("a"));
+    Calls.await(broker.brokers.admin().deleteTopics(List.of(events)).all());
+    until(() -> !broker.brokers.topics().contains(events));
+    emit(new ProducerRecord<>(other, "other"));
+    release();
+    until(
+        () -> seen.contains("other") || errors.stream().anyMatch(it -> it.contains("asked again")));
+    List<String> meanwhile = List.copyOf(seen);
+    broker.brokers.createTopics(Map.of(events, 1));
+    until(() -> seen.contains("other"));
+    ExpectedFailure.of(
+        "deleted-input-holds-transactions", () -> assertThat(meanwhile).contains("other"));
   }
 
   @ParameterizedTest

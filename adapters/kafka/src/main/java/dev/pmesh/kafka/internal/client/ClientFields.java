@@ -3,6 +3,7 @@ package dev.pmesh.kafka.internal.client;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 
 /** Reaches what Kafka's clients keep to themselves. With another version, it says so. */
 public final class ClientFields {
@@ -19,6 +20,12 @@ public final class ClientFields {
     } catch (ReflectiveOperationException e) {
       throw otherVersion(e);
     }
+  }
+
+  /** Whether this version has the field. */
+  static boolean has(Object owner, String name) {
+    return Arrays.stream(owner.getClass().getDeclaredFields())
+        .anyMatch(field -> field.getName().equals(name));
   }
 
   public static void write(Object owner, String name, Object value) {

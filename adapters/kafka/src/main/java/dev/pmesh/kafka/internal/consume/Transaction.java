@@ -131,7 +131,7 @@ final class Transaction {
   }
 
   private void commitWith(Map<TopicPartition, OffsetAndMetadata> offsets) {
-    producer.sendOffsetsToTransaction(offsets, lanes.consumer().groupMetadata());
+    producer.sendMarkedOffsets(offsets, lanes.consumer().groupMetadata());
     insist(producer::commitTransaction);
     open = false;
   }

@@ -10,6 +10,7 @@ import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Outgrown;
 import dev.pmesh.kafka.internal.call.Refusals;
 import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.kafka.internal.client.CommitsByName;
 import dev.pmesh.kafka.internal.client.StandIn;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.Topic;
@@ -49,6 +50,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   private volatile boolean abortedInCommit;
 
   private volatile boolean initialised;
+  private volatile boolean commitsByName;
   private boolean closed;
 
   /** The lists hold the application's plugins, as {@link StandIn} takes them. */
@@ -261,6 +263,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
       }
       wire.close(Duration.ZERO);
       wire = clients.get();
+      commitsByName = false;
       endTransaction(false);
     }
     initTransactions();
@@ -289,6 +292,16 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   public void sendOffsetsToTransaction(
       Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
     wire.sendOffsetsToTransaction(offsets, group);
+  }
+
+  /** The same for a guarded consumer's offsets, which say what topic of its name each is of. */
+  public void sendMarkedOffsets(
+      Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
+    if (!commitsByName) {
+      CommitsByName.in(wire);
+      commitsByName = true;
+    }
+    sendOffsetsToTransaction(offsets, group);
   }
 
   public void commitTransaction() {
