@@ -16,6 +16,9 @@ Reading found a second fault. The doctor looked only for missing ACLs, so it pas
 
 **Left.** The answer to a commit that is sent again, because the first was lost, has no notes of any kind. The doctor still tells.
 
-**Cost.** A commit of a policy with topics walks the sources of both versions once.
+**The first fix choked the roots** (many-topics-choke-root, found by an independent tester, a model). It kept every topic's readers for both versions. With 1,800 services and 20,000 topics of different sources, that filled the leader's heap, and the policy could not be applied.
+Now it compares one pair of sources at a time and keeps nothing. After 500,000 checks it names the remaining topics unseen, so a policy of that size gets the note at every commit.
+
+**Cost.** A commit of a policy with topics walks the sources of both versions once, and makes those checks.
 
 **Tests.** `StoreCommandsTest.aChangeThatTheBrokersDoNotFollowSaysSo`, `ClosedTopicsTest.theDoctorFindsATopicThatIsStillClosedOrStillOpenToAService` and `TopicAccessTest`.

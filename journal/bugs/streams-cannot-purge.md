@@ -8,4 +8,9 @@
 
 **Open.** No fix was tried. That right would let any service delete the topic, or records that another group has yet to read, and the policy does not say which topics are one application's own.
 
+| Weighed, not built | Why not |
+| --- | --- |
+| The brokers allow only `DeleteRecords`, on topics named `SERVICE-*-repartition` | A name would give the right to destroy acknowledged records: `ads` could purge what `ads-eu` has yet to read. It also misses every application whose id is not its service's name. |
+| The sidecar answers that it has purged | That is a guessed outcome, and a topic with no retention would fill its disk in silence. |
+
 **Test.** `SameOutcomesTest.onlyAnOperatorCanPurgeATopic`, which is expected to fail.

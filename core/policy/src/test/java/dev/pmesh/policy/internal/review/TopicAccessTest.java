@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.policy.Policy;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TopicAccessTest {
@@ -54,5 +56,26 @@ class TopicAccessTest {
   void andNoOther() {
     assertThat(changedBy("members: [city]", "members: [city, religion]")).isEmpty();
     assertThat(changedByAdding("banner: {kind: service, purposes: [ads]}")).isEmpty();
+  }
+
+  @Test
+  void aVastPolicyIsNotComparedInFullAndNoChangedTopicIsLeftOut() {
+    String text =
+        "purposes: [matchmaking, ads]\ncategories:\n"
+            + lines(2000, "c%d: {owner: privacy, allow: [matchmaking]}")
+            + "destinations:\n  ads: {kind: service, purposes: [ads]}\n"
+            + lines(2000, "s%d: {kind: service, purposes: [matchmaking]}")
+            + lines(2000, "t%d: {kind: topic, carrier: true}")
+            + "sources:\n"
+            + lines(2000, "t%1$d: [c%1$d]");
+    Policy before = Policy.EMPTY.next(text);
+    Policy after = before.next(text.replaceFirst("allow: \\[", "allow: [ads, "));
+    assertThat(TopicAccess.changed(before, after)).contains("t0").hasSizeGreaterThan(1000);
+  }
+
+  private static String lines(int count, String form) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "  " + form.formatted(i) + "\n")
+        .collect(Collectors.joining());
   }
 }
