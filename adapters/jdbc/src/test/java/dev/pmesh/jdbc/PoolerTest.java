@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +88,55 @@ class PoolerTest extends OnDatabase {
     assertThat(site.admin("SELECT id FROM notes")).containsExactly("1");
     assertThat(site.labelOf("notes", 1)).contains("religion");
     assertThat(site.labelOf("t_posts", 1)).contains("religion");
+  }
+
+  @Test
+  void transactionsThatFillThePoolMakeRoomForTheGuard() throws Exception {
+    try (Connection one = guarded.getConnection();
+        Connection two = guarded.getConnection()) {
+      fillThePool(one, two);
+      Future<String> first = site.inBackground(() -> insertUnderANewLabel(one, 1));
+      Future<String> second = site.inBackground(() -> insertUnderANewLabel(two, 2));
+      assertThat(List.of(first.get(), second.get())).containsExactlyInAnyOrder("done", "40001");
+    }
+    List<String> stored = site.admin("SELECT id FROM notes");
+    assertThat(stored).hasSize(1);
+    assertThat(site.labelOf("notes", Long.valueOf(stored.get(0)))).contains("religion");
+  }
+
+  @Test
+  void alsoIfOnlyOneOfThemNeedsIt() throws Exception {
+    try (Connection one = guarded.getConnection();
+        Connection two = guarded.getConnection()) {
+      fillThePool(one, two);
+      // By default it has a client wait for two minutes.
+      pooler.add("query_wait_timeout = 2");
+      String end = insertUnderANewLabel(one, 1);
+      ExpectedFailure.of("pooler-starves-guard", () -> assertThat(end).isEqualTo("done"));
+    }
+  }
+
+  private void fillThePool(Connection one, Connection two) throws SQLException {
+    for (Connection each : List.of(one, two)) {
+      each.setAutoCommit(false);
+      try (Scope zone = site.enter("app")) {
+        Site.run(each, "SELECT body FROM notes WHERE id = 1");
+      }
+    }
+  }
+
+  /** Ends the connection's transaction, and gives the code of its error, if it had one. */
+  private String insertUnderANewLabel(Connection open, long id) throws SQLException {
+    try (Scope zone = site.enter("app", "religion")) {
+      try {
+        Site.run(open, "INSERT INTO notes (id) VALUES (?)", id);
+        open.commit();
+        return "done";
+      } catch (SQLException e) {
+        open.rollback();
+        return e.getSQLState();
+      }
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.ServerClock;
@@ -117,7 +118,14 @@ final class Session {
   Access beside() throws SQLException {
     return isFree() || guard.isStandby() || physical.isClosed()
         ? access()
-        : new Beside(access(), physical.unwrap(BaseConnection.class).getBackendPID());
+        : new Beside(yielding(), physical.unwrap(BaseConnection.class).getBackendPID());
+  }
+
+  /** As {@link #access}, for work that the transaction can do without if it fails. */
+  private Access yielding() throws SQLException {
+    return GuardRole.isPooled(physical) && !transaction.isUntouched()
+        ? database().spareInPoolWith(this).within(runner.timeoutSeconds)
+        : access();
   }
 
   private boolean isFree() throws SQLException {
@@ -454,7 +462,7 @@ final class Session {
       return access();
     }
     // Also before it begins: a wait on the spare connection would hold up all other transactions.
-    return access()
+    return yielding()
         .beside(
             new Access() {
               @Override

@@ -105,6 +105,11 @@ public final class Database implements AutoCloseable {
     return spare;
   }
 
+  /** The same for a transaction behind a pooler, which may be told to run again. */
+  public Access spareInPoolWith(Object caller) {
+    return spare.inPoolWith(caller);
+  }
+
   public Servers servers() {
     return servers;
   }

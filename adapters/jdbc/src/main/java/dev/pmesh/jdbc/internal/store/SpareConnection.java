@@ -1,7 +1,10 @@
 package dev.pmesh.jdbc.internal.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,15 @@ import org.slf4j.LoggerFactory;
 final class SpareConnection implements Access {
   private static final Logger log = LoggerFactory.getLogger(SpareConnection.class);
   private static final long HELD_UP_MILLIS = 100;
+  private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The time in which only one caller is served. It has no end while a task runs. */
+  private record Turn(Object caller, long from, @Nullable Long until) {
+    boolean shutsOthersOut() {
+      long now = System.nanoTime();
+      return now - from >= 0 && (until == null || now - until < 0);
+    }
+  }
 
   private final Servers servers;
 
@@ -20,6 +32,7 @@ final class SpareConnection implements Access {
 
   private @Nullable Connection open;
   private boolean used;
+  private volatile @Nullable Turn turn;
 
   SpareConnection(Servers servers) {
     this.servers = servers;
@@ -28,9 +41,9 @@ final class SpareConnection implements Access {
   @Override
   public <T> T call(Task<T> task) throws SQLException {
     if (!acquire(1000L * TIMEOUT_SECONDS)) {
-      throw new SQLException("the database does not answer the guard", "57014");
+      throw silent();
     }
-    return runAndRelease(task);
+    return runAndRelease(task, this);
   }
 
   /** For what all statements need, and must not wait behind one that waits for a lock. */
@@ -38,12 +51,50 @@ final class SpareConnection implements Access {
     return new Access() {
       @Override
       public <T> T call(Task<T> task) throws SQLException {
-        return acquire(HELD_UP_MILLIS) ? runAndRelease(task) : other.call(task);
+        return acquire(HELD_UP_MILLIS) ? runAndRelease(task, this) : other.call(task);
       }
     };
   }
 
-  private <T> T runAndRelease(Task<T> task) throws SQLException {
+  /**
+   * For a caller whose transaction holds a session of the pooler from which this connection needs
+   * one too. If all sessions wait here, none comes free. So once a task is stuck, only its own
+   * caller is served for a while, and the others are told to start again.
+   */
+  Access inPoolWith(Object caller) {
+    return new Access() {
+      @Override
+      public <T> T call(Task<T> task) throws SQLException {
+        long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+        while (System.nanoTime() - end < 0) {
+          Turn now = turn;
+          if (now != null && !caller.equals(now.caller) && now.shutsOthersOut()) {
+            throw new SQLTransactionRollbackException(
+                "the guard gets no session of its own from the pooler: run the transaction again",
+                "40001");
+          } else if (acquire(HELD_UP_MILLIS)) {
+            return runAndRelease(task, caller);
+          }
+        }
+        throw silent();
+      }
+    };
+  }
+
+  private static SQLException silent() {
+    return new SQLException("the database does not answer the guard", "57014");
+  }
+
+  private <T> T runAndRelease(Task<T> task, Object caller) throws SQLException {
+    Turn last = turn;
+    long began = System.nanoTime();
+    boolean favoured = last != null && last.shutsOthersOut();
+    Turn own =
+        new Turn(
+            favoured ? requireNonNull(last).caller : caller,
+            favoured ? began : began + STUCK_NANOS,
+            null);
+    turn = own;
     try {
       used = true;
       Connection old = open;
@@ -62,6 +113,8 @@ final class SpareConnection implements Access {
       open = fresh;
       return task.run(fresh);
     } finally {
+      long now = System.nanoTime();
+      turn = now - began >= STUCK_NANOS ? new Turn(own.caller, now, now + STUCK_NANOS) : last;
       lock.unlock();
     }
   }
