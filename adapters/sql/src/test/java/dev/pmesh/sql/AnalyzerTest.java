@@ -53,6 +53,12 @@ class AnalyzerTest {
       SELECT 1 FROM members m LEFT JOIN orders o ON o.id = m.id WHERE m.id = 2 | m.id = (2); o.id = (2)
       SELECT 1 FROM members m LEFT JOIN orders o ON o.id = m.id AND o.id = 2 | all; o.id = (2)
       SELECT (SELECT 1 FROM orders o WHERE o.id = m.id) FROM members m WHERE id = 2 | m.id = (2); o.id = (2)
+      SELECT 1 FROM members m LEFT JOIN orders o ON m.id = 2 | all; all
+      SELECT 1 FROM members m LEFT JOIN orders o ON m.id IN (1, 2) | all; all
+      SELECT 1 FROM members m WHERE EXISTS (SELECT 1 FROM orders o WHERE m.id = 2) OR id = 3 | all; all
+      SELECT 1 FROM members m LEFT JOIN (SELECT id FROM orders o WHERE id = 2) o USING (id) | all; o.id = (2)
+      SELECT 1 FROM members m LEFT JOIN orders o USING (id) WHERE o.id = 2 | all; o.id = (2)
+      SELECT 1 FROM members m WHERE id NOT BETWEEN 1 AND 3 | all
       DELETE FROM members m WHERE id = 2 | m.id = (2)
       EXPLAIN SELECT 1 FROM members m WHERE id = 2 | all
       """)
@@ -66,6 +72,24 @@ class AnalyzerTest {
                             : s.range().predicate(s.alias()).text().replace("\"", ""))
                 .collect(joining("; ")))
         .isEqualTo(ranges);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      SELECT 1 FROM members m JOIN orders o ON o.member = m.id | m o
+      SELECT 1 FROM members m WHERE EXISTS (SELECT 1 FROM orders o WHERE o.member = m.id) | m o
+      SELECT 1 FROM members m WHERE NOT EXISTS (SELECT 1 FROM orders o WHERE o.member = m.id) | m
+      SELECT 1 FROM members m WHERE id NOT IN (SELECT member FROM orders o) | m
+      SELECT 1 FROM members m LEFT JOIN orders o ON o.member = m.id | m
+      SELECT 1 FROM members m RIGHT JOIN orders o ON o.member = m.id | o
+      """)
+  void rowsMayBeLeftOutOnlyWhereThatAddsNone(String sql, String aliases) {
+    assertThat(analyze(sql).scans().stream().filter(Scan::omissible).map(Scan::alias))
+        .map(alias -> alias.replace("\"", ""))
+        .containsExactlyInAnyOrder(aliases.split(" "));
   }
 
   @ParameterizedTest
