@@ -7,24 +7,31 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.Site.Answer;
+import dev.pmesh.jdbc.internal.guard.Guard;
+import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.pipeline.SqlClient;
+import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.tls.Role;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.awaitility.core.ThrowingRunnable;
 import org.jspecify.annotations.Nullable;
 
@@ -115,28 +122,60 @@ final class Clients implements AutoCloseable {
   }
 
   /**
-   * Runs statements that must get by without the pool. On a busy machine one may pass a time limit
-   * and rightly want it, so then the pool is let go, and all are tried again.
+   * Runs statements, one at a time, that must get by without the pool. They are tried again only if
+   * a time limit may have passed: a write's own, which ends the guard's sample of the server's
+   * clock, that sample's, or the one for which the guard knows the primary. The announcement of the
+   * first primary also ends that, whenever it arrives.
    */
-  void piped(ThrowingRunnable statements) {
-    AtomicInteger tries = new AtomicInteger();
-    Site.patiently()
-        .forever()
-        .until(
-            () -> {
-              Future<Optional<Throwable>> run;
-              boolean unaided = true;
-              try (AutoCloseable held = holdPool("app")) {
-                run = site.inBackground(() -> Optional.ofNullable(catchThrowable(statements::run)));
-                try {
-                  run.get(2L << tries.getAndIncrement(), TimeUnit.SECONDS);
-                } catch (TimeoutException waitsForThePool) {
-                  unaided = false;
-                }
-              }
-              assertThat(run.get().orElse(null)).doesNotThrowAnyException();
-              return unaided;
-            });
+  void piped(ThrowingRunnable statements) throws Exception {
+    Database database = field("sender.guard", Guard.class).database();
+    ServerClock clock = database.clock();
+    try (Connection operator = site.operator()) {
+      clock.sampled(operator);
+    }
+    ServerClock.Time before = clock.at(0);
+    Long knownSince =
+        FieldSupport.extraction().fieldValue("takeovers.reading.sinceNanos", Long.class, database);
+    Optional<Boolean> excused =
+        run(
+            statements,
+            () ->
+                !clock.hasSample()
+                    || !clock.at(0).equals(before)
+                    || database.current() == null
+                    || knownSince == null
+                    || HolderClock.nanos() - knownSince >= TimeUnit.SECONDS.toNanos(4));
+    if (excused.isPresent()) {
+      assertThat(excused.get()).as("a time limit explains the wish for the pool").isTrue();
+      pipedInTheEnd(statements);
+    }
+  }
+
+  /**
+   * The same for statements that may also wait 50 ms for each other's locks, or meet the end of a
+   * connection or of a primary's term. No client can tell those, so any try may want the pool.
+   */
+  void pipedInTheEnd(ThrowingRunnable statements) {
+    Site.patiently().forever().until(() -> run(statements, () -> true).isEmpty());
+  }
+
+  /** Runs them with the pool held. If one waits for that, it asks why, and lets the pool go. */
+  private Optional<Boolean> run(ThrowingRunnable statements, BooleanSupplier excuse)
+      throws Exception {
+    Queue<?> waiting = field("sender.pool.threads", ThreadPoolExecutor.class).getQueue();
+    Future<Optional<Throwable>> run;
+    Optional<Boolean> excused;
+    try (AutoCloseable held = holdPool("app")) {
+      run = site.inBackground(() -> Optional.ofNullable(catchThrowable(statements::run)));
+      Site.patiently().forever().until(() -> run.isDone() || !waiting.isEmpty());
+      excused = run.isDone() ? Optional.empty() : Optional.of(excuse.getAsBoolean());
+    }
+    assertThat(run.get().orElse(null)).doesNotThrowAnyException();
+    return excused;
+  }
+
+  private <T> T field(String path, Class<T> type) {
+    return FieldSupport.extraction().fieldValue(path, type, of("app"));
   }
 
   static Throwable failureOf(CompletableFuture<?> answer) {

@@ -149,7 +149,7 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
           .exceptionally(failure -> null)
           .get();
       clients.put(2, "later", "religion").get();
-      clients.piped(
+      clients.pipedInTheEnd(
           () -> {
             assertThat(clients.put(3, "pipelined again", "religion").get().rows())
                 .containsExactly("1");

@@ -47,6 +47,7 @@ class SameValuesTest extends OnDatabase {
             "2020-01-02T00:00:59.9999996Z", "[2020-01-02, 2020-01-02T00:01, 2020-01-02T00:01Z]",
             "-4713-12-01T00:00-17:00", "[-4713-12-01, -4713-12-01T00:00, -4713-12-01T17:00Z]",
             "+12000-02-29T00:00Z", "[+12000-02-29, +12000-02-29T00:00, +12000-02-29T00:00Z]");
+    String read = "SELECT d, t, z FROM t_edges WHERE id = ?";
     try (Clients clients = new Clients(site)) {
       for (Map.Entry<String, String> edge : readAs.entrySet()) {
         OffsetDateTime time = OffsetDateTime.parse(edge.getKey());
@@ -57,16 +58,13 @@ class SameValuesTest extends OnDatabase {
         List<String> stored = site.admin("SELECT d, t, z FROM t_edges");
         assertThat(clients.ask("app", "SELECT d, t, z FROM t_edges").get().rows())
             .containsExactly(edge.getValue());
+        // A text that is new takes the pool.
+        clients.ask("app", read, 1).get();
 
         clients.piped(
             () -> {
               clients.ask("app", put, values).get();
-              assertThat(
-                      clients
-                          .ask("app", "SELECT d, t, z FROM t_edges WHERE id = ?", 1)
-                          .get()
-                          .rows())
-                  .containsExactly(edge.getValue());
+              assertThat(clients.ask("app", read, 1).get().rows()).containsExactly(edge.getValue());
             });
         assertThat(site.admin("SELECT d, t, z FROM t_edges")).isEqualTo(stored);
       }

@@ -110,7 +110,7 @@ class SqlClientTest extends OnDatabase {
         List.of(List.of(), List.of("religion"), List.of("location"), List.of("clicks"));
     warm();
     try (Exits exits = Exits.guard(site.mesh.enforcer("app").gate())) {
-      clients.piped(
+      clients.pipedInTheEnd(
           () -> {
             List<CompletableFuture<Answer>> writes =
                 IntStream.range(1, 400)
@@ -500,6 +500,8 @@ class SqlClientTest extends OnDatabase {
     site.create("ALTER TABLE notes ALTER body TYPE int USING length(body)");
     assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]");
     clients.piped(
+        () -> assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]"));
+    clients.pipedInTheEnd(
         () -> {
           assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]");
           site.admin(
