@@ -84,7 +84,7 @@ BEGIN
   END IF;
   -- Once for all the rows of a statement, whose end clears the setting.
   GET DIAGNOSTICS context = PG_CONTEXT;
-  checked := concat(statement_timestamp(), is_first, hashtextextended(context, 0));
+  checked := concat_ws(' ', statement_timestamp(), target::oid, is_first, hashtextextended(context, 0));
   IF checked = current_setting('pmesh.checked', true) THEN
     RETURN false;
   END IF;

@@ -31,14 +31,21 @@ class PositionalDefaultsTest extends OnDatabase {
   @BeforeEach
   void openATableAndAddColumns() throws SQLException {
     site.admin("CREATE TABLE t_open (id serial)");
-    String sink = "  'unguarded:%s.*': {kind: sink, purposes: [matchmaking]}\n";
-    site.mesh.apply(
-        Site.POLICY.replace("sources:", sink.formatted(site.database) + "sources:")
-            + "  t_open: []\n");
+    site.mesh.apply(policy());
     old = site.operator();
+    enrol();
+    site.admin("ALTER TABLE t_open ADD a text, ADD b text");
+  }
+
+  private String policy() {
+    String sink = "  'unguarded:%s.*': {kind: sink, purposes: [matchmaking]}\n";
+    return Site.POLICY.replace("sources:", sink.formatted(site.database) + "sources:")
+        + "  t_open: []\n";
+  }
+
+  private void enrol() throws SQLException {
     Enrolment.enrol(
         old, site.database, site::operator, site.mesh.registry(), site.mesh.policy(), Set.of());
-    site.admin("ALTER TABLE t_open ADD a text, ADD b text");
   }
 
   @AfterEach
@@ -124,6 +131,21 @@ class PositionalDefaultsTest extends OnDatabase {
     Site.run(old, "INSERT INTO steps VALUES (2, ?)", SHIFTED);
 
     assertThat(isRefused(all)).isTrue();
+  }
+
+  @Test
+  void andAfterASoundInsertIntoAnotherOpenTable() throws SQLException {
+    site.admin("CREATE TABLE t_more (id serial)");
+    site.mesh.apply(policy() + "  t_more: []\n");
+    enrol();
+    site.admin("ALTER TABLE t_more ADD a text");
+    String both =
+        "WITH o AS (INSERT INTO t_more (id) VALUES (1) RETURNING id) %s RETURNING (TABLE o)";
+    String second = "INSERT INTO t_open %s VALUES ((TABLE o), DEFAULT, 'b')";
+
+    assertThat(isRefused(both.formatted(second.formatted("")))).isTrue();
+    assertThat(isRefused(both.formatted(second.formatted("(id, a, b)")))).isFalse();
+    assertThat(site.admin("SELECT a, b FROM t_open")).containsExactly("null|b");
   }
 
   @Test
