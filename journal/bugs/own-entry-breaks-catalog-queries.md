@@ -13,4 +13,4 @@ A name that is not plainly an item of `FROM`, as after `ONLY` or in brackets, ke
 
 **Cost.** None for other queries.
 
-**Test.** `PlainTracesTest.aCatalogThatLeavesTablesOutStillHasItsKeyAndSystemColumns`. Eleven of its 14 cases failed without the fix, and the others hold the stand-in to its job.
+**Test.** `PlainTracesTest.aCatalogThatLeavesTablesOutStillHasItsKeyAndSystemColumns`. Eleven of its cases failed without the fix, and three hold the stand-in to its job. Two more are for [a mistake in it](catalog-alias-is-syntax-error.md).

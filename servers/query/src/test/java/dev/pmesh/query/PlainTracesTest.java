@@ -110,6 +110,8 @@ class PlainTracesTest extends OnEngine {
       strings = {
         "typname FROM pg_type t GROUP BY oid",
         "pg_type.typname FROM pg_catalog.pg_type GROUP BY pg_type.oid",
+        "pg_type.typname FROM pg_catalog.pg_type AS pg_type GROUP BY pg_type.oid",
+        "pg_class.typname FROM pg_type pg_class JOIN pg_am ON true GROUP BY pg_class.oid",
         "typname, tableoid, xmin FROM pg_type",
         "t.*, t.tableoid FROM pg_namespace n, pg_type AS t WHERE n.oid = typnamespace",
         "typname, count(*) FROM pg_type t LEFT JOIN pg_enum ON enumtypid = t.oid GROUP BY t.oid",

@@ -6,6 +6,7 @@ import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.Vocabulary;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -40,14 +41,14 @@ final class KeyedCatalogs {
             && IntStream.range(0, tokens.size()).anyMatch(at -> isOneOf(at, NEED_THE_TABLE));
   }
 
-  /** Gives false, and does nothing, unless the name is plainly an item of FROM. */
-  boolean filter(Span name, String catalog) {
+  /** Gives the index after the item of FROM that it replaced, if the name plainly starts one. */
+  OptionalInt filter(Span name, String catalog) {
     if (!wanted
         || Catalogs.hasScreen(catalog)
         || Catalogs.isStandard(catalog)
         || !startsAnItem(name.from())
         || isRedefined(catalog)) {
-      return false;
+      return OptionalInt.empty();
     }
     int at = tokens.skip(name.to(), "as");
     Token word = tokens.get(at);
@@ -56,7 +57,7 @@ final class KeyedCatalogs {
     String alias = Sql.quote(aliased ? word.text() : catalog);
     String condition = hidden.condition(catalog, alias + ".");
     if (condition == null || isOneOf(end, Set.of("(", ".", "*", "as", "tablesample"))) {
-      return false;
+      return OptionalInt.empty();
     }
     // A join hides its sides' system columns from a name with no table.
     boolean alone =
@@ -68,7 +69,7 @@ final class KeyedCatalogs {
             .formatted(
                 "pg_catalog." + catalog + " AS " + alias,
                 "LATERAL (SELECT WHERE " + condition + ") pmesh_shown_" + end));
-    return true;
+    return OptionalInt.of(end);
   }
 
   private boolean startsAnItem(int name) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -125,8 +126,7 @@ public final class SchemaQuery {
     boolean dotted = tokens.is(from + 1, ".");
     boolean qualified = dotted && tokens.get(from + 2).isName();
     if (qualified && first.equals(STANDARD) && Catalogs.isStandard(tokens.name(from + 2))) {
-      relation(new Span(from, from + 3), tokens.name(from + 2));
-      return from + 2;
+      return relation(new Span(from, from + 3), tokens.name(from + 2));
     }
     int at = qualified && first.equals(BUILT_IN) ? from + 2 : from;
     String name = tokens.name(at);
@@ -135,19 +135,22 @@ public final class SchemaQuery {
       qualifiers.add(name);
     }
     if (Catalogs.isRelation(name)) {
-      relation(new Span(from, at + 1), name);
+      return relation(new Span(from, at + 1), name);
     } else if (!onPublicPath(from, at, name) && !Catalogs.isFunction(name)) {
       strangers.add(name);
     }
     return at;
   }
 
-  private void relation(Span span, String name) {
+  /** Gives the last index that it has taken in. */
+  private int relation(Span span, String name) {
     readsCatalogs = true;
-    if ((Catalogs.hasScreen(name) || hidden.condition(name) != null) && !keyed.filter(span, name)) {
+    OptionalInt end = keyed.filter(span, name);
+    if (end.isEmpty() && (Catalogs.hasScreen(name) || hidden.condition(name) != null)) {
       screens.add(name);
       template.replace(span, Sql.quote(name));
     }
+    return end.orElse(span.to()) - 1;
   }
 
   /** Has a function answer as it would with {@code public} on the search path. */
