@@ -101,7 +101,9 @@ public final class ShardCheck {
     return one;
   }
 
-  /** One sentence for each server that is out of place, and for a vouch that is due. */
+  /**
+   * One sentence for each server that is out of place, for half an enrolment, and for a due vouch.
+   */
   public List<String> problems() throws SQLException {
     List<String> problems = new ArrayList<>(remarks);
     List<DataSource> standbys = new ArrayList<>();
@@ -118,11 +120,25 @@ public final class ShardCheck {
                 .formatted(other.address()));
       }
     }
+    if (isHalfEnrolled()) {
+      problems.add(
+          "guards refuse it, as its enrolment is not whole: finish its restore, or run"
+              + " 'pmesh sql enrol' or 'pmesh sql unenrol' again");
+    }
     Standing standing = standing(primary, standbys);
     if (standing != Standing.SOUND) {
       problems.add("it " + standing.words());
     }
     return problems;
+  }
+
+  private boolean isHalfEnrolled() throws SQLException {
+    try (Connection connection = primary.source.getConnection()) {
+      Access access = Access.on(connection);
+      return Installation.name(access).isPresent()
+          && !Installation.awaitsMigration(access)
+          && !Installation.isWhole(access);
+    }
   }
 
   private Server choose() throws SQLException {

@@ -72,6 +72,20 @@ class OperationsTest extends OnDatabase {
   }
 
   @Test
+  void aDatabaseThatGuardsRefuseIsAProblem() throws SQLException {
+    var check = new ShardCheck(site.plain(Role.OPERATOR, "ops"), site.mesh.registry());
+    assertThat(check.problems()).isEmpty();
+    // The first step of an unenrolment, and what a restore brings last.
+    site.admin("REVOKE SELECT ON pmesh.state FROM PUBLIC");
+    assertFails("55000", () -> site.ask("app", "SELECT id FROM notes"));
+    assertThat(check.problems()).singleElement().asString().contains("pmesh sql enrol");
+
+    site.create("SELECT");
+    assertThat(check.problems()).isEmpty();
+    assertThat(site.ask("app", "SELECT id FROM notes").rows()).isEmpty();
+  }
+
+  @Test
   void loadedRowsAreReadUnderTheirLabels() throws SQLException {
     Label religion = site.mesh.label("religion");
     try (Connection operator = site.operator()) {

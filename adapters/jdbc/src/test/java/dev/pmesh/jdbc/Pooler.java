@@ -6,7 +6,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,15 +14,13 @@ import java.util.List;
 public final class Pooler implements AutoCloseable {
   public final int port = Ports.free();
   private final Process process;
-  private final Path file;
 
   /** It runs in a folder, and the settings may name files in that. */
   public Pooler(Path dir, int serverPort, String user, String password, String settings)
       throws IOException {
     Files.writeString(dir.resolve("users"), "\"%s\" \"%s\"\n".formatted(user, password));
-    file = dir.resolve("pool.ini");
     Files.writeString(
-        file,
+        dir.resolve("pool.ini"),
         """
         [databases]
         * = host=127.0.0.1 port=%d
@@ -51,12 +48,6 @@ public final class Pooler implements AutoCloseable {
     Site.patiently()
         .ignoreExceptions()
         .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
-  }
-
-  /** Adds a setting, which holds soon afterwards. */
-  void add(String setting) throws IOException, InterruptedException {
-    Files.writeString(file, setting + "\n", StandardOpenOption.APPEND);
-    new ProcessBuilder("sh", "-c", "kill -HUP " + process.pid()).start().waitFor();
   }
 
   @Override

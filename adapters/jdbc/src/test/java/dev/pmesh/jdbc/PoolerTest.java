@@ -109,8 +109,8 @@ class PoolerTest extends OnDatabase {
     try (Connection one = guarded.getConnection();
         Connection two = guarded.getConnection()) {
       fillThePool(one, two);
-      // By default it has a client wait for two minutes.
-      pooler.add("query_wait_timeout = 2");
+      // The pooler would have the guard's next connection wait for two minutes.
+      pooled.setSocketTimeout(1);
       String end = insertUnderANewLabel(one, 1);
       ExpectedFailure.of("pooler-starves-guard", () -> assertThat(end).isEqualTo("done"));
     }
