@@ -9,7 +9,7 @@ It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("r
 | --- | --- | --- | --- | --- |
 | The promise check's `Machine` and `Victim` spoil no root's disk while another root is not yet a member again | 0ec81624 | Was weaker | The rule also stopped two bad disks of five, and a root that never rejoined failed nothing. Since c866f920 a minority may be bad, and each root must rejoin by the run's end. | |
 | The stall rule excuses `TOPIC ads` while two control nodes are down in a blackout | 4f5fbd3f | **Weaker** | The rule and the manual were changed to fit a failure: that consumer's allowed records may wait out the blackout, as may those of `TOPIC trainer` by now. The README states the exception, and the changelog's promise of "over a minute" does not. | Judge both flows by the old rule too, and report that as an expected failure. |
-| `Clients.piped` tries again if statements want the pool | 2e27e3e8, ed792a9b | **Weaker** | Values are checked in every try, but any use of the pool is forgiven, and only the test's timeout now limits the tries. So a fallback that happens once, as after a failover or a change of type, passes. | Try again only if a statement passed its time limit, and only once. |
+| `Clients.piped` tries again if statements want the pool | 2e27e3e8, ed792a9b | Was weaker, and in three tests still is | Any use of the pool was forgiven, which `SameValuesTest` relied on. It now tries again only if a time limit may have passed, and the check after a change of type uses that. Its author has run this, and nobody has checked it. `pipedInTheEnd` keeps the old rule for a failover, killed connections and 400 writes at once, where a fallback can be right and the test cannot tell. "Only once" was not taken, as a busy machine may pass a limit twice. | |
 | The stand-in's `ShardLoader` waits 60 s for the roots, from 6 s | 0ec81624 | **Weaker**, in set-up | The limit was raised after failures that were not traced, so roots with no fault may be silent for a minute unnoticed. | Keep the patience, but time `raise`, and count over 6 s as a failure in the verdict. |
 | `TrueAnswersInFaultsTest` waits for all roots, and for its first answer | 5e091c60 | Was weaker | The wait for all roots is sound, but healthy roots could also fail the first requests. The first must now succeed again. | |
 | The promise check's `Judge` demands only the half of a forbidden pair that the trainer holds; `StockKafkaClientsTest` expects an age after a city to be skipped | Recent | Intended; not in the changelog | Both had demanded [a forbidden combination](bugs/combination-passes-in-parts.md). Since c866f920 the judge fails a trainer or analyst that gets both halves. | |
