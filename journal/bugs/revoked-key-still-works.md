@@ -15,3 +15,8 @@
 **Cost.** A revocation takes up to a second longer, and needs `--without` for a control node that is down.
 
 **Test.** `RevokedNodeTest.aRevocationWaitsForANodeThatIsAwayAndThenOutlastsItsRestart` and `RevocationTest.aDatabaseWithNoKeeperShutsAStolenKeyOutToo`.
+
+## A serial number that is not the key's
+
+An independent tester (a model) saw `revoke --serial` succeed, and access go on, for a serial of another issuer and for an intermediate's own. Nothing can check a bare number, so the answer now names the issuer that it was taken for.
+Nodes look only at a peer's own certificate, so an authority cannot be revoked, and its file is refused. The tester also saw a root that had not yet joined tell its status to a revoked admin. Neither has a test.

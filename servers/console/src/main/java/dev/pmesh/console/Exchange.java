@@ -15,6 +15,9 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -34,6 +37,25 @@ final class Exchange {
   private static final int SMALL_BODY_BYTES = 4 << 20;
   private static final Pattern PASSED_ON =
       Pattern.compile("via|forwarded|x-forwarded-.*|x-real-ip");
+
+  private static final List<String> PARAMETERS =
+      List.of(
+          "at",
+          "category",
+          "destination",
+          "destinations",
+          "focus",
+          "format",
+          "id",
+          "kind",
+          "limit",
+          "member",
+          "reference",
+          "service",
+          "since",
+          "source",
+          "until",
+          "version");
 
   private final Request request;
   private final Response response;
@@ -66,9 +88,18 @@ final class Exchange {
   }
 
   Optional<Identity> certificate() {
+    return shown().map(Identity::of);
+  }
+
+  /** When the caller's certificate expires. It must have shown one. */
+  Instant certifiedUntil() {
+    return shown().orElseThrow().getNotAfter().toInstant();
+  }
+
+  private Optional<X509Certificate> shown() {
     return Optional.ofNullable(tls())
         .map(EndPoint.SslSessionData::peerCertificates)
-        .map(chain -> Identity.of(chain[0]));
+        .map(chain -> chain[0]);
   }
 
   Optional<String> bearerToken() {
@@ -85,6 +116,15 @@ final class Exchange {
 
   Identity caller() {
     return Objects.requireNonNull(caller);
+  }
+
+  /** A misspelt filter must not pass for no filter. */
+  void requireKnownParameters() {
+    for (String name : Request.extractQueryParameters(request).getNames()) {
+      if (!PARAMETERS.contains(name)) {
+        throw new HttpProblem(400, "the parameter '" + name + "' is not one of " + PARAMETERS);
+      }
+    }
   }
 
   /** A query parameter, or null if it is absent or empty. */

@@ -113,6 +113,7 @@ final class Router extends Handler.Abstract {
           "%s may not do this, which is for the roles %s"
               .formatted(caller, audience.roles().stream().map(Role::unit).toList()));
     }
+    exchange.requireKnownParameters();
     exchange.admit(caller, () -> shown.get().filter(caller::equals).isPresent());
   }
 }

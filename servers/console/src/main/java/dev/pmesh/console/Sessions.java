@@ -8,6 +8,7 @@ import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Identity;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
@@ -21,9 +22,9 @@ final class Sessions {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Any revocation signs everybody out, as it may be of the certificate that got this. */
-  private record Pass(Identity holder, int revocations) {
+  private record Pass(Identity holder, Instant certifiedUntil, int revocations) {
     boolean stands() {
-      return revocations == Revoked.count();
+      return revocations == Revoked.count() && Instant.now().isBefore(certifiedUntil);
     }
   }
 
@@ -43,7 +44,8 @@ final class Sessions {
     router.add(
         "POST " + LoginLinks.PATH,
         Audience.KEY_HOLDERS,
-        exchange -> exchange.json(Map.of("ticket", ticket(exchange.caller()))));
+        exchange ->
+            exchange.json(Map.of("ticket", ticket(exchange.caller(), exchange.certifiedUntil()))));
     router.add(
         "POST /api/v1/session",
         Audience.ANYONE,
@@ -64,8 +66,8 @@ final class Sessions {
         });
   }
 
-  String ticket(Identity identity) {
-    return issue(tickets, new Pass(identity, Revoked.count()));
+  String ticket(Identity identity, Instant certifiedUntil) {
+    return issue(tickets, new Pass(identity, certifiedUntil, Revoked.count()));
   }
 
   String redeem(String ticket) {

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.server.Server;
 import org.junit.jupiter.api.Test;
@@ -29,14 +30,15 @@ class EndedSessionTest {
         exchange -> {
           Writer out = exchange.stream("text/plain");
           out.append("early").flush();
-          nanos.addAndGet(exchange.positive("takes"));
+          nanos.addAndGet(exchange.positive("limit"));
           out.append(" late").close();
         });
     Server server = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     server.setHandler(router);
     server.start();
     try {
-      String token = sessions.redeem(sessions.ticket(new Identity(Role.AUDITOR, "auditor")));
+      String token =
+          sessions.redeem(sessions.ticket(new Identity(Role.AUDITOR, "auditor"), Instant.MAX));
       assertThat(export(server.getURI(), token, 1)).isEqualTo("early late");
       assertThatThrownBy(() -> export(server.getURI(), token, Sessions.LIFE.toNanos()))
           .isInstanceOf(IOException.class);
@@ -47,7 +49,7 @@ class EndedSessionTest {
 
   private static String export(URI server, String token, long takes) throws Exception {
     var request =
-        HttpRequest.newBuilder(server.resolve("/export?takes=" + takes))
+        HttpRequest.newBuilder(server.resolve("/export?limit=" + takes))
             .header("Authorization", "Bearer " + token);
     return HttpClient.newHttpClient()
         .send(request.build(), HttpResponse.BodyHandlers.ofString())

@@ -194,6 +194,8 @@ class JsonApiTest {
       assertThat(response.statusCode()).as(cause.getKey()).isEqualTo(400);
       assertThat(response.body()).contains(cause.getValue());
     }
+    assertThat(auditor.get("/api/v1/audit?destinaton=ads").body())
+        .contains("'destinaton' is not one of");
     assertThat(auditor.get("/api/v1/audit/why?id=" + new AuditId(1, 1)).statusCode())
         .isEqualTo(404);
     assertThat(admin.post("/api/v1/policy/diff", Map.of("yaml", POLICY + "oops: 1\n")).body())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -16,8 +17,8 @@ class SessionsTest {
 
   @Test
   void aTicketIsNoSessionAndWorksOnceAndNotForLong() {
-    String ticket = sessions.ticket(AUDITOR);
-    String late = sessions.ticket(AUDITOR);
+    String ticket = sessions.ticket(AUDITOR, Instant.MAX);
+    String late = sessions.ticket(AUDITOR, Instant.MAX);
     assertThat(sessions.holder(ticket)).isEmpty();
     assertThat(sessions.holder(sessions.redeem(ticket))).contains(AUDITOR);
     assertThatThrownBy(() -> sessions.redeem(ticket)).hasMessageContaining("used already");
@@ -28,10 +29,16 @@ class SessionsTest {
 
   @Test
   void useDoesNotProlongASession() {
-    String token = sessions.redeem(sessions.ticket(AUDITOR));
+    String token = sessions.redeem(sessions.ticket(AUDITOR, Instant.MAX));
     nanos.addAndGet(Sessions.LIFE.toNanos() - 1);
     assertThat(sessions.holder(token)).contains(AUDITOR);
     nanos.incrementAndGet();
     assertThat(sessions.holder(token)).isEmpty();
+  }
+
+  @Test
+  void aPassEndsWithItsCertificate() {
+    String ticket = sessions.ticket(AUDITOR, Instant.now().minusSeconds(1));
+    assertThatThrownBy(() -> sessions.redeem(ticket)).hasMessageContaining("expired");
   }
 }

@@ -127,8 +127,8 @@ public final class RevokeCommand extends AdminCommand {
             : revoked.stream()
                 .map(
                     one ->
-                        "%s is shut out: %s revoked it at %s."
-                            .formatted(one.serial, one.admin, one.at))
+                        "%s is shut out: %s revoked it at %s, as a certificate that %s issued."
+                            .formatted(one.serial, one.admin, one.at, Output.printable(one.issuer)))
                 .collect(Collectors.joining("\n")));
     return OK;
   }
