@@ -1,16 +1,12 @@
 # hand-made-span-dropped
 
-It came with the fix of [server-span-leaks-url](server-span-leaks-url.md).
+Open, rank 3. It came with the fix of [server-span-leaks-url](server-span-leaks-url.md), which stays because that bug leaked.
 
-**Found by** an independent tester (a model). Code starts a `SERVER` span in no zone, enters a zone, and only then makes the span current. The span was never exported.
+**Found by** an independent tester (a model). Code starts a `SERVER` span in no zone, enters a zone, and only then makes the span current. The span is never exported.
 
-**Cause.** Nothing tied the span to that zone. To take the thread's last span would take another call's on an event loop.
+**Cause.** Nothing ties the span to that zone. To take the thread's last span would take another call's on an event loop.
 
-**Fix.** A span that is first made current inside a zone has the last label of each zone in which it is made current.
-One that was first current in no zone, as a server's tracer's is, still needs its request to be admitted: a tracer may bring it into another request's zone.
+**A fix was built and undone.** It gave such a span the label of each zone in which it was made current. An independent tester (a model) showed that this leaked (span-takes-public-step):
+a request's public login made the span current, its sensitive handler ran under a child span, and a collector for ads got the URL. That a zone uses a span does not show that it has the request's label.
 
-**Cost.** Once a process has started such a span, each `makeCurrent` asks for the current span.
-
-**Left.** OpenTelemetry's Java agent has its own copy of the context, which is not watched. There, such a span is still dropped.
-
-**Test.** `CollectorTest.aServerSpanThatIsMadeCurrentOnlyInsideItsZone` failed without the fix.
+**Test.** `CollectorTest.aServerSpanThatIsMadeCurrentOnlyInsideItsZone` is expected to fail.

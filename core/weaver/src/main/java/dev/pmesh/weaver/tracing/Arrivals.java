@@ -8,9 +8,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.marks.Mark;
 import java.lang.reflect.Method;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +29,6 @@ public final class Arrivals {
     final Set<Object> sources = ConcurrentHashMap.newKeySet();
 
     volatile boolean denied;
-
-    /** Whether it was current before any zone was, so that only its admission can label it. */
-    volatile boolean cameFirst;
   }
 
   private Arrivals() {}
@@ -62,38 +57,17 @@ public final class Arrivals {
     if (!areTraced()) {
       return;
     }
-    for (Arrival arrival : current()) {
+    for (Method current : CURRENT.values()) {
+      Arrival arrival = SPANS.get(call(current));
+      if (arrival == null) {
+        continue;
+      }
       if (source == null) {
         arrival.denied = true;
       } else {
         arrival.sources.add(source);
       }
     }
-  }
-
-  /**
-   * A span has become current. One that is so only inside zones is served in those. A server's
-   * tracer makes its own current in none, and may later bring it into another request's.
-   */
-  static void madeCurrent() {
-    if (!areTraced()) {
-      return;
-    }
-    Zone zone = Custody.peekZone();
-    for (Arrival arrival : current()) {
-      if (zone != null && !arrival.cameFirst) {
-        arrival.sources.add(zone);
-      } else if (arrival.sources.isEmpty()) {
-        arrival.cameFirst = true;
-      }
-    }
-  }
-
-  private static List<Arrival> current() {
-    return CURRENT.values().stream()
-        .map(current -> SPANS.get(call(current)))
-        .filter(Objects::nonNull)
-        .toList();
   }
 
   static void started(Object span, String kind) {

@@ -59,8 +59,6 @@ public final class Spans implements Weaving {
     weaver.advise(SDK + "trace.SdkSpan", named("end"), End.class);
     weaver.advise(SDK + "trace.SdkSpan", isConstructor(), Start.class);
     weaver.advise(SDK + "trace.SdkSpan", named("endInternal"), Withhold.class);
-    weaver.adviseIfPresent(
-        "io.opentelemetry.context.ThreadLocalContextStorage", named("attach"), Attach.class);
     Map.of(
             "trace.export.%sSpanProcessor",
             "spanExporter", "logs.export.%sLogRecordProcessor", "logRecordExporter")
@@ -132,13 +130,6 @@ public final class Spans implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object span, @Advice.FieldValue("kind") Object kind) {
       Arrivals.started(span, kind.toString());
-    }
-  }
-
-  static final class Attach {
-    @Advice.OnMethodExit(inline = false)
-    static void exit() {
-      Arrivals.madeCurrent();
     }
   }
 
