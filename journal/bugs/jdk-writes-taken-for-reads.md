@@ -11,9 +11,10 @@ A zone that comes to a latch or phaser stamps it, for those who ask for its numb
 
 **Not taken.** To label whoever only waits: each request that waits for a warm-up would gain its label.
 
-**Cost.** A framework's void `applyDefaults` and the like now count as writes.
+**Cost.** A framework's void `applyDefaults` and the like now count as writes. A format that a pool's thread keeps, and that each request gives a pattern, passes labels from one request to the next, as with any setter.
 
-**The other seven misses** are of the kinds in [unseen-places](unseen-places.md). One is mended: a nested builder of protobuf's own messages now leads to those around it, two levels deep. No fix was built for these:
+**The other seven misses** are of the kinds in [unseen-places](unseen-places.md). One is mended: a nested builder of protobuf's own messages now leads to those around it.
+At first that missed the code of protoc 3 and stopped after two levels, and a phaser told its phase by `register` and `isTerminated`, as an independent tester (a model) showed (nested-builder-still-leaks). No fix was built for these:
 
 | Miss | Why it stays |
 | --- | --- |

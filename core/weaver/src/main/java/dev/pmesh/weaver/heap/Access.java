@@ -51,9 +51,9 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
 
   /** The order of a map's keys may tell which of them were looked up. */
   private void stampTheOrder(Object receiver) {
-    Object map = backing.hashTable(receiver);
-    if (map != null && Memory.LINKED.isOrderedByUse(map) && !call.name().startsWith("contains")) {
-      Stamps.writeKeys(map, call);
+    Object map = backing.innermost(receiver);
+    if (Memory.LINKED.isOrderedByUse(map) && !call.name().startsWith("contains")) {
+      Stamps.writeKeys(map, call.ofOrder());
     }
   }
 

@@ -73,7 +73,7 @@ final class Backing {
       Pattern.compile(
           ".*\\.xerces\\.internal\\.dom\\.\\w+ (ownerDocument|ownerNode|rootNode)"
               + "|io\\.netty\\.buffer\\.ByteBuf (buffer|buf|parent)"
-              + "|com\\.google\\.protobuf\\.\\w+\\$Builder(Parent (builderP|p)arent| this\\$0)");
+              + "|com\\.google\\.protobuf\\.\\w+\\$Builder(Parent (builderP|(val\\$)?p)arent| this\\$0)");
 
   private static final PerClass<Backing> BY_CLASS =
       new PerClass<>() {
@@ -93,6 +93,10 @@ final class Backing {
   private final boolean scratch;
 
   private final long link;
+
+  /** What the link counts towards {@link #MAX_DEPTH}. Nested builders cannot form a circle. */
+  private final int step;
+
   private final long[] shadows;
 
   /** The fields in which a framework's object may keep an array that it was {@link Shown}. */
@@ -101,21 +105,30 @@ final class Backing {
   final boolean isCache;
 
   /** The effect of any call that only reads such an object as a whole. */
-  final Effect reading = new Reading();
+  final Effect reading = new Reading(true);
+
+  /** That of one that only counts its keys, which tells nothing of their order. */
+  final Effect counting = new Reading(false);
 
   /** That of the first object that the link led to. */
   private @Nullable Backing usualNext;
 
   private final class Reading implements Effect {
+    private final boolean withOrder;
+
+    Reading(boolean withOrder) {
+      this.withOrder = withOrder;
+    }
+
     @Override
     public Effect before(Object receiver, @Nullable Object first, @Nullable Object last) {
-      read(receiver);
+      read(receiver, withOrder);
       return this;
     }
 
     @Override
     public void after(Object receiver, @Nullable Object first, @Nullable Object result) {
-      read(receiver);
+      read(receiver, withOrder);
     }
   }
 
@@ -150,6 +163,12 @@ final class Backing {
             && Keeping.mayBeStamped(base.getName());
     Field field = hashTable || (inert && !relays) ? null : linkOf(base, container && !inert);
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
+    this.step =
+        field != null
+                && leadsToTheWhole(field)
+                && field.getType().getName().startsWith("com.google.protobuf.")
+            ? 0
+            : 1;
     this.arrays =
         fieldsOf(ofJdk || inert ? Object.class : base).stream()
             .filter(each -> each.getType().isArray())
@@ -296,10 +315,15 @@ final class Backing {
 
   /** Raises this thread by the stamps of the object and of all that it wraps. */
   void read(Object holder) {
+    read(holder, true);
+  }
+
+  private void read(Object holder, boolean withOrder) {
     Backing backing = this;
     Object each = holder;
-    for (int depth = 0; depth < MAX_DEPTH; depth++) {
-      Actor.take(Stamps.inTheTable(each));
+    for (int depth = 0; depth < MAX_DEPTH; ) {
+      Stamp all = Stamps.inTheTable(each);
+      Actor.take(withOrder ? all : Stamp.withoutPart(all, Site.ORDER));
       for (long shadow : backing.shadows) {
         Actor.take(Shadows.read(each, shadow));
       }
@@ -313,6 +337,7 @@ final class Backing {
       if (each == null) {
         return;
       }
+      depth += backing.step;
       backing = backing.ofNext(each);
     }
   }
@@ -330,7 +355,7 @@ final class Backing {
   void write(Object holder, Site site) {
     Backing backing = this;
     Object each = holder;
-    for (int depth = 1; ; depth++) {
+    for (int depth = 1; ; ) {
       Object next = depth < MAX_DEPTH ? backing.next(each) : null;
       if (!backing.inert && (next == null || !backing.ofJdk || !backing.container)) {
         if (backing.entry) {
@@ -350,6 +375,7 @@ final class Backing {
       if (next == null) {
         return;
       }
+      depth += backing.step;
       each = next;
       backing = backing.ofNext(next);
     }

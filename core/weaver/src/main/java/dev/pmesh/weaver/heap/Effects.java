@@ -34,6 +34,7 @@ final class Effects {
               + "|(get|set|clear)Property");
 
   private static final Pattern BY_MEMBER = Pattern.compile("add|contains|remove");
+  private static final Pattern COUNTS = Pattern.compile("size|isEmpty");
   private static final Pattern EMPTIES = Pattern.compile("clear|setLength|reset|delete");
   private static final Pattern WRITES_ELSEWHERE = Pattern.compile("writeTo|appendTo");
   private static final Pattern RAW_READS = Pattern.compile("get(?!And).*");
@@ -136,6 +137,9 @@ final class Effects {
     Access.Write write = writeOf(call);
     if (write != Access.Write.NEVER || keyed || call.storesItsFunctionsResult()) {
       return new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
+    }
+    if (Map.class.isAssignableFrom(receiver) && call.isNamed(COUNTS)) {
+      return backing.counting;
     }
     return Parsing.isDoneBy(base) ? new Parsing(call, backing, 0) : backing.reading;
   }

@@ -25,7 +25,10 @@ final class Keeping {
   private static final Pattern FILLS =
       Pattern.compile("(write|append|print|set|add)(ln|f|[A-Z].*)?");
   private static final Pattern COUNTS = Pattern.compile("availablePermits|drainPermits|toString");
-  private static final Pattern COMES = Pattern.compile("countDown|arrive.*|(bulkR|r)egister");
+  private static final Pattern COMES =
+      Pattern.compile("countDown|arrive.*|(bulkR|r)egister|forceTermination");
+  private static final Pattern TELLS_WHO_CAME =
+      Pattern.compile("get.*|toString|isTerminated|arrive.*|(bulkR|r)egister|awaitAdvance.*");
   private static final Pattern TAKES_DATA =
       Pattern.compile(
           ".*(\\[|Ljava/(lang/(String|Object|CharSequence)|util/(Map|List|Set|Collection)"
@@ -58,7 +61,8 @@ final class Keeping {
           : call.isNamed(COUNTS) ? backing.reading : null;
     }
     if (Role.TALLY.covers(type)) {
-      return call.isNamed(COMES) ? coming(call) : call.isNamed(GETS) ? backing.reading : null;
+      Effect answer = call.isUsed() && call.isNamed(TELLS_WHO_CAME) ? backing.reading : null;
+      return call.isNamed(COMES) ? coming(call, answer) : answer;
     }
     if (Thread.class.isAssignableFrom(type)) {
       return ofThread(call, backing);
@@ -88,14 +92,14 @@ final class Keeping {
   }
 
   /** A thread that has left its zones only tells that it is over, as its end would. */
-  private static Effect coming(Call call) {
+  private static Effect coming(Call call, @Nullable Effect rest) {
     return (tally, first, last) -> {
       boolean isOpen =
           tally.getClass() == CountDownLatch.class && ((CountDownLatch) tally).getCount() == 0;
       if (!isOpen && Custody.peekZone() != null) {
         Stamps.write(tally, call);
       }
-      return null;
+      return rest;
     };
   }
 

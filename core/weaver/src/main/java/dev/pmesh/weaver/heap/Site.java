@@ -9,6 +9,9 @@ import org.objectweb.asm.tree.FieldInsnNode;
 class Site {
   static final int WHOLE = 0;
 
+  /** The order of a map's keys, as a {@link #part}. */
+  static final int ORDER = "the order of a map".hashCode();
+
   private static volatile Site[] all = new Site[4096];
   private static int count;
 
@@ -19,6 +22,7 @@ class Site {
   private final String place;
   private final String placeClass;
   private @Nullable String origin;
+  private volatile @Nullable Site ofOrder;
   // The last list of exemptions that had the site, and the last that did not.
   private @Nullable Object exemptBy;
   private @Nullable Object notExemptBy;
@@ -76,6 +80,16 @@ class Site {
     sites[count] = site;
     all = sites;
     return count++;
+  }
+
+  /** The same line, as it moves a key in a map. A race only gives it two stamps. */
+  final Site ofOrder() {
+    Site known = ofOrder;
+    if (known == null) {
+      known = new Site(position, "the order of " + place, placeClass, ORDER);
+      ofOrder = known;
+    }
+    return known;
   }
 
   final Position position() {

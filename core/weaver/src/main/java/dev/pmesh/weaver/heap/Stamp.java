@@ -57,6 +57,14 @@ record Stamp(Site site, Label label, long request, @Nullable Stamp next) {
     return some;
   }
 
+  static @Nullable Stamp withoutPart(@Nullable Stamp all, int part) {
+    if (all == null) {
+      return null;
+    }
+    Stamp rest = withoutPart(all.next, part);
+    return all.site.part == part ? rest : all.before(rest);
+  }
+
   @SuppressWarnings("ReferenceEquality") // It only saves a copy.
   private Stamp before(@Nullable Stamp rest) {
     return rest == next ? this : new Stamp(site, label, request, rest);

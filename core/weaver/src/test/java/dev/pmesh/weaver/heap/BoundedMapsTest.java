@@ -2,6 +2,8 @@ package dev.pmesh.weaver.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ForwardingMap;
+import com.google.common.collect.Maps;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.weaver.MeshFixture;
@@ -50,8 +52,38 @@ class BoundedMapsTest extends MeshFixture {
         assertRaises(() -> assertThat(pages.keySet().iterator().next()).isEqualTo("tea"));
         assertDoesNotRaise(() -> assertThat(pages.get("a faith")).isEqualTo("its page"));
         assertDoesNotRaise(() -> pages.put("rain", "its page"));
+        assertDoesNotRaise(() -> assertThat(List.of(pages.size(), pages.isEmpty())).contains(3));
+        request(() -> pages.put("ann", readReligion()));
+        assertRaises(() -> assertThat(pages.size()).isEqualTo(4));
       }
     }
+  }
+
+  @Test
+  void soHasThatOfAMapBehindALibrarysView() throws Exception {
+    Map<String, String> pages = filled(bounded(9));
+    Map<String, Integer> lengths = Maps.transformValues(pages, String::length);
+    request(() -> lengths.get(readReligion()));
+    assertRaises(() -> assertThat(pages.keySet().iterator().next()).isEqualTo("tea"));
+  }
+
+  @Test
+  void aMapThatALibraryGetsByACall() throws Exception {
+    Map<String, String> pages = filled(bounded(9));
+    Map<String, String> forwarding =
+        new ForwardingMap<>() {
+          @Override
+          protected Map<String, String> delegate() {
+            return pages;
+          }
+        };
+    request(() -> forwarding.get(readReligion()));
+    request(
+        () -> {
+          assertThat(pages.keySet().iterator().next()).isEqualTo("tea");
+          boolean raised = Zone.current().label().covers(religion);
+          ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
+        });
   }
 
   @Test

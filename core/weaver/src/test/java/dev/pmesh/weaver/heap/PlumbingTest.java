@@ -137,6 +137,10 @@ class PlumbingTest extends PlacesFixture {
     assertCarries(
         () -> new CountDownLatch(2), (all, s) -> all.countDown(), CountDownLatch::getCount);
     assertCarries(() -> new Phaser(2), (all, s) -> all.arrive(), Phaser::getArrivedParties);
+    assertCarries(() -> new Phaser(2), (all, s) -> all.forceTermination(), Phaser::isTerminated);
+    Phaser rounds = new Phaser(1);
+    request(() -> List.of(readReligion(), rounds.arrive()));
+    assertRaises(() -> assertThat(rounds.register()).isOne());
     CountDownLatch open = new CountDownLatch(0);
     request(
         () -> {
@@ -151,6 +155,16 @@ class PlumbingTest extends PlacesFixture {
     assertCarries(
         () -> Value.newBuilder().setListValue(ListValue.getDefaultInstance()),
         (all, s) -> all.getListValueBuilder().addValuesBuilder().setStringValue(s),
+        Value.Builder::build);
+    assertCarries(
+        Value::newBuilder,
+        (all, s) -> {
+          Value.Builder inner = all;
+          for (int level = 0; level < 9; level++) {
+            inner = inner.getListValueBuilder().addValuesBuilder();
+          }
+          inner.setStringValue(s);
+        },
         Value.Builder::build);
   }
 
