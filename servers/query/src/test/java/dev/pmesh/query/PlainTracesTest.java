@@ -2,6 +2,7 @@ package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.GuardedDataSource;
@@ -58,6 +59,15 @@ class PlainTracesTest extends OnEngine {
     assertThat(ask("marketer", "SELECT " + query))
         .noneMatch(row -> row.contains("quaker"))
         .containsAll(ofMaker.stream().filter(row -> row.contains("members")).toList());
+  }
+
+  @Test
+  void aCastThatFailsQuotesNoHiddenName() {
+    String cast = COLUMNS + " WHERE CASE WHEN column_name = 'quaker' THEN column_name::int > 0 END";
+    Throwable ofMaker = catchThrowable(() -> ask("model", cast));
+    assertThat(ofMaker).isInstanceOf(SQLException.class);
+    assertThat(String.valueOf(catchThrowable(() -> ask("marketer", cast))))
+        .doesNotContain("quaker");
   }
 
   @Test

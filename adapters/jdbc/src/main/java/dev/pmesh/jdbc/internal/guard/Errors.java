@@ -74,6 +74,10 @@ record Errors(Session session, Plans plans) {
       return error;
     }
     SQLException shown = plan != null && isWrongGuess(state, plan) ? wrongGuess() : error;
+    if (plan != null && state.startsWith("22") && !session.hiddenFrom(plan).isEmpty()) {
+      // The server may try the caller's conditions on a row before it leaves that out.
+      shown = new SQLException("a value in the catalog does not suit this query", state);
+    }
     if (plan != null && session.needsNoZone(plan)) {
       return shown;
     }

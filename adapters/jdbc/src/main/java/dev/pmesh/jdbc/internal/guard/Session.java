@@ -435,9 +435,12 @@ final class Session {
 
   private Plan plan(Plans plans, String sql) throws SQLException {
     Plan plan = planForAnybody(plans, sql);
-    HiddenTables hidden =
-        plan.analysis().kind() == Kind.SCHEMA_QUERY ? hiddenTables() : HiddenTables.NONE;
+    HiddenTables hidden = hiddenFrom(plan);
     return hidden.isEmpty() ? plan : plans.without(hidden, sql, forLookups());
+  }
+
+  HiddenTables hiddenFrom(Plan plan) {
+    return plan.analysis().kind() == Kind.SCHEMA_QUERY ? hiddenTables() : HiddenTables.NONE;
   }
 
   private HiddenTables hiddenTables() {
