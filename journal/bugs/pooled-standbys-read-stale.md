@@ -15,6 +15,6 @@ A query in auto-commit mode runs in a transaction. The name and the history are 
 | Wait inside the caller's transaction | Under `REPEATABLE READ` the first look at the position would take the snapshot |
 | Compare `cluster_name` afterwards | Standbys may share a name, and a pool that takes turns would never give the same one |
 
-**Cost.** Five more round trips for a query of a pooled standby in auto-commit mode, counted from the code, and none for any other connection. Its permitted rows are chosen under `READ COMMITTED`.
+**Cost.** Six more round trips for a query of a pooled standby in auto-commit mode, counted from the code, and none for any other connection. Its permitted rows are chosen under `READ COMMITTED`.
 
 **Test.** `PooledStandbysTest`, whose first test failed without the fix in each of its four modes.

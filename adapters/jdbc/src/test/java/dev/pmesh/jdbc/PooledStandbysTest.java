@@ -16,8 +16,13 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -144,6 +149,42 @@ class PooledStandbysTest {
       for (int i = 0; i < 2; i++) {
         assertThat(read(reader, mode, 0)).isEqualTo("sikh");
       }
+    }
+  }
+
+  /** Replay waits for the end of any transaction that had a snapshot when it met a conflict. */
+  @Test
+  void theWaitStaysInNoOneTransaction() throws Exception {
+    try (Connection reader = site.source("app").standby(POOL).getConnection();
+        Connection replay = lagging.admin()) {
+      String waits =
+          "SELECT virtualxid FROM pg_locks JOIN pg_stat_activity USING (pid)"
+              + " WHERE locktype = 'virtualxid' AND usename = 'service:app'";
+      Site.run(replay, "SELECT pg_wal_replay_pause()");
+      Future<?> reads;
+      AtomicBoolean over = new AtomicBoolean();
+      try {
+        Site.patiently()
+            .until(
+                () ->
+                    Site.run(replay, "SELECT pg_get_wal_replay_pause_state()").contains("paused"));
+        site.write("UPDATE notes SET n = n + 1 WHERE id = 1");
+        Set<String> seen = ConcurrentHashMap.newKeySet();
+        reads =
+            site.inBackground(
+                () -> {
+                  while (!over.get()) {
+                    seen.clear();
+                    read(reader, Mode.AUTO_COMMIT, 0);
+                  }
+                  return null;
+                });
+        Site.patiently().until(() -> seen.addAll(Site.run(replay, waits)) && seen.size() > 5);
+      } finally {
+        over.set(true);
+        Site.run(replay, "SELECT pg_wal_replay_resume()");
+      }
+      reads.get();
     }
   }
 

@@ -3,7 +3,6 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
-import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -68,12 +67,14 @@ public final class Replay {
    */
   void await(Access primary, Schema schema) throws SQLException {
     boolean alone = transaction.isAbsent();
-    Work<Boolean> catchUp = () -> catchUp(primary, schema);
     transaction.beforeItsSnapshot(
         () ->
-            !alone && transaction.isUntouched()
-                ? GuardRole.beforeNextTransaction(physical, catchUp)
-                : catchUp.run());
+            mayWander() && !alone && transaction.isUntouched()
+                ? transaction.unsaved(
+                    () ->
+                        GuardRole.beforeNextTransaction(
+                            physical, () -> catchUp(primary, schema, true)))
+                : catchUp(primary, schema, false));
   }
 
   /** Whether a pooler may give each transaction to another standby. */
@@ -81,7 +82,7 @@ public final class Replay {
     return GuardRole.isPooled(physical);
   }
 
-  private boolean catchUp(Access primary, Schema schema) throws SQLException {
+  private boolean catchUp(Access primary, Schema schema, boolean pinned) throws SQLException {
     if (name == null || mayWander()) {
       name = Queries.run(physical, "SHOW cluster_name").get(0);
     }
@@ -98,7 +99,7 @@ public final class Replay {
       primary.run(FLUSH);
     }
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(primary.timeoutSeconds());
-    while (position.lsn.isEmpty() || Queries.run(physical, REACHED, position.lsn).isEmpty()) {
+    while (position.lsn.isEmpty() || !hasReached(position, pinned)) {
       if (position.lsn.isEmpty() || System.nanoTime() - deadline >= 0) {
         throw new SQLException("the standby " + name + " is behind the primary", "57P03");
       }
@@ -116,6 +117,15 @@ public final class Replay {
     }
     shown = position.snapshot;
     return true;
+  }
+
+  /** After a conflict, replay waits for the end of each transaction that had a snapshot then. */
+  private boolean hasReached(Position position, boolean pinned) throws SQLException {
+    boolean reached = !Queries.run(physical, REACHED, position.lsn).isEmpty();
+    if (pinned) {
+      GuardRole.letGo(physical);
+    }
+    return reached;
   }
 
   /** Call after each query that followed {@link #await}. See {@link Overtaking}. */

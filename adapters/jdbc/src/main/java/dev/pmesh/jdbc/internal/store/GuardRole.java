@@ -191,6 +191,14 @@ public final class GuardRole {
     return shared == null ? work.run() : shared.thenBegin(idle, work);
   }
 
+  /** Ends what the work of {@link #beforeNextTransaction} has open, and stays on its server. */
+  public static void letGo(Connection taken) throws SQLException {
+    SharedSession shared = SharedSession.behind(taken);
+    if (shared != null) {
+      shared.beginAnew();
+    }
+  }
+
   /** Closes a connection. If a pool lent it, the next borrower does not get the role. */
   public static void close(Connection connection) throws SQLException {
     if (connection instanceof PgConnection) {

@@ -66,6 +66,12 @@ final class SharedSession extends Forwarding {
     }
   }
 
+  /** Ends the open transaction and begins another, without giving the session back. */
+  void beginAnew() throws SQLException {
+    Queries.run(connection, "ROLLBACK AND CHAIN");
+    entered = false;
+  }
+
   /**
    * Does work, and then begins a transaction in the same session. A pooler takes a session back
    * only when it is idle, which a chain of transactions never is.
@@ -75,8 +81,7 @@ final class SharedSession extends Forwarding {
     try {
       Queries.run(self, "BEGIN ISOLATION LEVEL READ COMMITTED");
       T result = work.run();
-      Queries.run(connection, "ROLLBACK AND CHAIN");
-      entered = false;
+      beginAnew();
       begun = true;
       return result;
     } finally {
