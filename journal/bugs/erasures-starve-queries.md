@@ -11,6 +11,6 @@
 **On standbys.** An erasure cannot wait for their readers. A query there ran six times, and then lost its connection with 08006, as if the server had been replaced.
 Its second try now has one snapshot for the query and its probe, from which no erasure can take a tombstone. `StandbyReadsTest.aQueryEndsThoughTombstonesGoDuringEachOfItsTries` failed without that.
 
-**Not covered.** In the caller's own transaction under `READ COMMITTED`, or behind a pooler, a standby's query that erasures keep overlapping ends with 40001. `REPEATABLE READ` avoids that.
+**Not covered.** In the caller's own transaction under `READ COMMITTED`, a standby's query that erasures keep overlapping ends with 40001. `REPEATABLE READ` avoids that.
 
 **Test.** `ErasuresMeanwhileTest.aQueryEndsThoughTombstonesGoBeforeEachOfItsProbes`.

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ class PooledStandbysTest {
   private static final PGSimpleDataSource POOL = new PGSimpleDataSource();
 
   private static Server server;
+  private static PostgresNode prompt;
   private static PostgresNode lagging;
   private static Site site;
   private static Pooler pooler;
@@ -55,7 +58,7 @@ class PooledStandbysTest {
     site.write("INSERT INTO notes (id) VALUES (1)");
     // A pool's servers have one port.
     int port = Ports.free();
-    standby("b", "127.0.0.1", port, primary);
+    prompt = standby("b", "127.0.0.1", port, primary);
     lagging = standby("c", "127.0.0.2", port, primary);
 
     Path keys = server.credentials(Role.SERVICE, "app").dir();
@@ -133,12 +136,7 @@ class PooledStandbysTest {
         Site.patiently()
             .until(
                 () -> {
-                  // Another client's transaction moves the turn on, so that each comes up.
-                  try (Connection other = POOL.getConnection()) {
-                    for (int i = 0; i < answers.size(); i++) {
-                      Site.run(other, "SELECT 1");
-                    }
-                  }
+                  moveTheTurnOn(answers.size());
                   answers.add(read(reader, mode, 2));
                   assertThat(answers).doesNotContain("old");
                   return answers.size() >= 4 && answers.containsAll(List.of("sikh", "57P03"));
@@ -173,7 +171,8 @@ class PooledStandbysTest {
         reads =
             site.inBackground(
                 () -> {
-                  while (!over.get()) {
+                  for (int i = 0; !over.get(); i++) {
+                    moveTheTurnOn(i % 2);
                     seen.clear();
                     read(reader, Mode.AUTO_COMMIT, 0);
                   }
@@ -204,6 +203,33 @@ class PooledStandbysTest {
         assertThat(Site.run(reader, READ)).containsExactly("first");
         Site.run(reader, "COMMIT");
         assertThat(Site.run(reader, READ)).containsExactly("second");
+      }
+    }
+  }
+
+  @Test
+  void aQueryEndsThoughTombstonesGoDuringEachOfItsTries() throws SQLException {
+    site.create("CREATE TABLE t_gone (id int PRIMARY KEY)");
+    site.write("INSERT INTO t_gone VALUES (1)");
+    site.write("INSERT INTO t_gone VALUES (2)", "religion");
+    site.write("DELETE FROM t_gone WHERE id = 2");
+    AtomicInteger removals = new AtomicInteger();
+    DataSource watched =
+        StandbyReadsTest.removingAt(site, "t_gone", POOL, removals, List.of(prompt, lagging));
+    try (Connection reader = site.source("app").standby(watched).getConnection();
+        Scope zone = site.enter("app")) {
+      assertThat(Site.run(reader, "SELECT id FROM t_gone WHERE id BETWEEN 1 AND 9"))
+          .containsExactly("1");
+      assertThat(site.zoneLabel()).containsExactly("religion");
+      assertThat(removals).hasValueGreaterThan(1);
+    }
+  }
+
+  /** With another client's transactions, so that each standby comes up. */
+  private static void moveTheTurnOn(int times) throws SQLException {
+    try (Connection other = POOL.getConnection()) {
+      for (int i = 0; i < times; i++) {
+        Site.run(other, "SELECT 1");
       }
     }
   }

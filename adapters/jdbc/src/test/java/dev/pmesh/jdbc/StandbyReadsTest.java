@@ -181,17 +181,7 @@ class StandbyReadsTest {
     DataSource driver =
         Postgres.standby(standby.address(), server.credentials(Role.SERVICE, "app"));
     AtomicInteger removals = new AtomicInteger();
-    DataSource watched =
-        Reflection.newProxy(
-            DataSource.class,
-            (source, getConnection, none) ->
-                Site.watched(
-                    driver.getConnection(),
-                    text -> {
-                      if (text.contains("t_gone")) {
-                        replayRemoval(removals.incrementAndGet());
-                      }
-                    }));
+    DataSource watched = removingAt(site, "t_gone", driver, removals, List.of(standby));
     try (Connection reader = site.source("app").standby(watched).getConnection();
         Scope zone = site.enter("app")) {
       assertThat(Site.run(reader, "SELECT id FROM t_gone WHERE id BETWEEN 1 AND 9"))
@@ -204,12 +194,36 @@ class StandbyReadsTest {
     }
   }
 
-  private static void replayRemoval(int number) {
-    try (Connection copy = standby.admin()) {
+  /** Before each statement that names a table, the standbys replay a removal of tombstones. */
+  static DataSource removingAt(
+      Site site,
+      String table,
+      DataSource driver,
+      AtomicInteger removals,
+      List<PostgresNode> standbys) {
+    return Reflection.newProxy(
+        DataSource.class,
+        (source, getConnection, none) ->
+            Site.watched(
+                driver.getConnection(),
+                text -> {
+                  if (text.contains(table)) {
+                    replayRemoval(site, removals.incrementAndGet(), standbys);
+                  }
+                }));
+  }
+
+  private static void replayRemoval(Site site, int number, List<PostgresNode> standbys) {
+    try {
       site.admin("SELECT setval('pmesh.last_removal', " + number + ")");
       site.admin("SELECT pg_logical_emit_message(true, 'test', '')");
-      Site.patiently()
-          .until(() -> Site.run(copy, "SELECT pmesh.removal()").contains(String.valueOf(number)));
+      for (PostgresNode each : standbys) {
+        try (Connection copy = each.admin()) {
+          Site.patiently()
+              .until(
+                  () -> Site.run(copy, "SELECT pmesh.removal()").contains(String.valueOf(number)));
+        }
+      }
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 record Reads(
     Session session, Runner runner, ReadPlan plan, Parameters parameters, String lastRemoval) {
   static final String REMOVAL = "SELECT pmesh.removal()";
+  static final String ONE_SNAPSHOT = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ";
 
   Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
     this(session, runner, plan, parameters, session.database().lastRemoval());
@@ -35,7 +36,7 @@ record Reads(
     return session.inOwnTransaction(
         () -> {
           if (session.isOnStandby()) {
-            session.own().run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+            session.own().run(ONE_SNAPSHOT);
           }
           return once();
         });

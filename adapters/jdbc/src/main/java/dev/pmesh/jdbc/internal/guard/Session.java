@@ -389,9 +389,29 @@ final class Session {
         && plan instanceof ReadPlan
         && transaction.isAbsent()) {
       // The wait for the standby, the query and its probes must all reach one server.
-      return inOwnTransaction(() -> runScreened(plans, plan, parameters));
+      return onOneStandby(() -> runScreened(plans, plan, parameters));
     }
     return runScreened(plans, plan, parameters);
+  }
+
+  /** As in {@link Reads#run}, a second try has one snapshot. */
+  private Outcome onOneStandby(Work<Outcome> query) throws SQLException {
+    try {
+      return inOwnTransaction(query);
+    } catch (SQLException e) {
+      if (Stop.of(e) != Stop.INPUT_ROSE) {
+        throw e;
+      }
+    }
+    runner.release();
+    transaction.forgetIfOver();
+    return inOwnTransaction(
+        () -> {
+          own().run(Reads.ONE_SNAPSHOT);
+          // The wait for the standby begins the transaction anew.
+          transaction.noteControl(Reads.ONE_SNAPSHOT);
+          return query.run();
+        });
   }
 
   /** Runs a query of auto-commit mode in a transaction, which its rows must outlast. */
