@@ -219,6 +219,21 @@ class ErasedRecordsTest extends KafkaScenario {
   }
 
   @Test
+  void aStateThatIsNotUnderSubjectsKeepsHerValue() {
+    mesh.apply(POLICY + "consent: {ads: opt_out}");
+    var state = open(broker.changelog(1));
+    try (Scope scope = zone("worker", RELIGION)) {
+      Zone.current().join(mesh.enforcer("worker").consent().of(7), "a member");
+      state.put("key", "hers");
+    }
+    mesh.erase(7);
+    try (Scope scope = zone("worker")) {
+      var value = state.get("key");
+      ExpectedFailure.of("erasure-leaves-copies", () -> assertThat(value).isEmpty());
+    }
+  }
+
+  @Test
   void aGrantBringsBackTheRecordsThatATopicStillHas() {
     nameMembersBy("key");
     emitFor("7", "old");
