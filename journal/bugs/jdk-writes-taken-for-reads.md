@@ -6,12 +6,14 @@
 
 **Cause.** Every method named `apply...` was taken for a function's. Of the JDK's counting plumbing, only a semaphore was a place.
 
-**Fix.** Only `apply`, `applyAs...` and `applyTo` pass on. A scan of the JDK's public classes with state, for void or fluent methods with such a verb, found no other that keeps a text, but for `parseDefaulting` of a formatter's builder.
+**Fix.** `applyPattern` and `applyLocalizedPattern` are writes. A scan of the JDK's public classes with state, for void or fluent methods with such a verb, found no other that keeps a text, but for `parseDefaulting` of a formatter's builder.
 A zone that comes to a latch or phaser stamps it, for those who ask for its numbers.
+
+**What failed.** To count each `apply...` as a write. A Spring controller that called `applyCacheSeconds` then labelled itself, as an independent tester (a model) showed (apply-helper-labels-bean).
 
 **Not taken.** To label whoever only waits: each request that waits for a warm-up would gain its label.
 
-**Cost.** A framework's void `applyDefaults` and the like now count as writes. A format that a pool's thread keeps, and that each request gives a pattern, passes labels from one request to the next, as with any setter.
+**Cost.** A phaser that counts requests in flight passes their labels to those who use its answers, as an atomic counter does. A format that a pool's thread keeps, and that each request gives a pattern, passes labels from one request to the next, as with any setter.
 
 **The other seven misses** are of the kinds in [unseen-places](unseen-places.md). One is mended: a nested builder of protobuf's own messages now leads to those around it.
 At first that missed the code of protoc 3 and stopped after two levels, and a phaser told its phase by `register` and `isTerminated`, as an independent tester (a model) showed (nested-builder-still-leaks). No fix was built for these:

@@ -26,7 +26,7 @@ final class Effects {
               + "|\\w+Value|next|tryAdvance|\\w*[iI]terator|stream|keySet|values|entrySet|wait|notify|close|flush"
               + "|fire|send|publish|execute|handle|invoke|run|call|test|validate|verify|check|assert"
               + "|convert|parse|process|render|encode|decode|matches|lock|unlock|acquire|release)([A-Z].*)?"
-              + "|apply(To|As[A-Z].*)?");
+              + "|apply(?!(Localized)?Pattern$)([A-Z].*)?");
 
   private static final Pattern BY_KEY =
       Pattern.compile(

@@ -44,6 +44,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
+import org.springframework.beans.factory.support.DefaultListableBeanFactory;
+import org.springframework.beans.factory.support.RootBeanDefinition;
 import org.w3c.dom.Document;
 import org.w3c.dom.Node;
 
@@ -130,6 +132,14 @@ class PlumbingTest extends PlacesFixture {
         SimpleDateFormat::new,
         (all, s) -> all.applyLocalizedPattern("'" + s + "'"),
         SimpleDateFormat::toPattern);
+  }
+
+  @Test
+  void aFrameworkThatAppliesSomethingToItsArgumentKeepsNothing() throws Exception {
+    var beans = new DefaultListableBeanFactory();
+    beans.registerBeanDefinition("page", new RootBeanDefinition(String.class));
+    request(() -> beans.applyBeanPropertyValues(readReligion(), "page"));
+    assertDoesNotRaise(() -> assertThat(beans.containsBean("page")).isTrue());
   }
 
   @Test
