@@ -6,7 +6,7 @@
 
 **Cause.** In a transaction, the guard plans a new statement and raises a table's label over its spare connection, which needs a session of the same pool. All sessions belonged to transactions that waited for it.
 
-**Fix.** Once a task on that connection has taken a second, other transactions behind a pooler that want it for those purposes get 40001, until a second after its end. Their rollbacks free sessions.
+**Fix.** Once a task on that connection has taken a second, other transactions behind a pooler that want it for those purposes get 40001. If it was a transaction's, that lasts until a second after its end. Their rollbacks free sessions.
 In one run of the same script, 22,618 committed, 19 got 40001, and the slowest took 1.3 s. The script demands that none fails, so it still exits with 1.
 
 | Not taken | Why |

@@ -114,7 +114,11 @@ final class SpareConnection implements Access {
       return task.run(fresh);
     } finally {
       long now = System.nanoTime();
-      turn = now - began >= STUCK_NANOS ? new Turn(own.caller, now, now + STUCK_NANOS) : last;
+      // Only a transaction's next tasks need the favour.
+      turn =
+          now - began >= STUCK_NANOS && own.caller != this
+              ? new Turn(own.caller, now, now + STUCK_NANOS)
+              : last;
       lock.unlock();
     }
   }
