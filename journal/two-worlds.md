@@ -106,3 +106,13 @@ about that cause. I noticed because `TwoWorldsTest` failed its floors where the 
 
 `adapters/jdbc/mutants` ran all its 31 cases at 200 seeds on 18.6, and caught 27: 18 by seed 14, and the last at seed 153. Four of those showed only as a wrong answer or a needless error.
 It missed `key-parameter`, `key-join`, `key-generated` and `row-column-sources`. The case `row-copy` had to change: with only the first reading of a copy's inputs taken out, the second now [labels the rows](sql-slow-paths.md) rightly.
+
+## Later runs
+
+Seeds 1001 to 1450 ran on PostgreSQL 15 at d92f8ed3, in nine ranges of 50: 415,663 statements, and no failed seed. Ads had 34.1% to 36.8% of its statements answered, so four of the ranges fell short of the floor of 35%, and exited with 1.
+The cause was not looked for. The floor holds for the seeds that `TwoWorldsTest` runs.
+
+21 of the 34 mutants ran there, with 40 seeds each, and 18 were caught, `key-generated` only as a needless error. The other three fail a test of their own: `schema-check` in `SchemaListTest`, `schema-domain` in `PureFunctionsTest`, and `row-copy` in `FlowCountsTest`.
+`key-join` was cut off uncaught, and `row-column-sources` did not run. The remaining eleven had been caught some commits earlier.
+
+`AnalyzerTest` had passed without the rules of `key-join`, `key-outer-join`, `key-negation`, `omit-negation` and `omit-outer-join`. It now fails for each.
