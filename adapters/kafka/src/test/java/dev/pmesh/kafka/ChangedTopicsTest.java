@@ -1,7 +1,9 @@
 package dev.pmesh.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
 import java.util.List;
@@ -105,6 +107,23 @@ class ChangedTopicsTest extends KafkaScenario {
     release();
     until(() -> seen.containsAll(List.of("x", "y", "z")));
     awaitCommitted(3);
+  }
+
+  @Test
+  void aChangelogThatIsMadeAgainOpensAsAnEmptyState() {
+    var log = new TopicPartition(broker.changelog(1), 0);
+    try (var state = kafka("worker").state(log, Serdes.String(), Serdes.String());
+        Scope scope = zone("worker", RELIGION)) {
+      state.put("ann", "quaker");
+    }
+    Calls.await(broker.brokers.admin().deleteTopics(List.of(log.topic())).all());
+    until(() -> !broker.brokers.topics().contains(log.topic()));
+    broker.brokers.createTopics(Map.of(log.topic(), 1));
+    broker.brokers.keepForEver(log.topic());
+
+    Throwable refusal =
+        catchThrowable(() -> closing(kafka("worker").state(log, Serdes.String(), Serdes.String())));
+    ExpectedFailure.of("remade-changelog-unnoticed", () -> assertThat(refusal).isNotNull());
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.sidecar.program.Owner;
@@ -432,6 +433,16 @@ class PythonHttpTest extends Scenario {
     await().atMost(Duration.ofMinutes(1)).until(told::ready);
     assertThat(model.python.line()).isEqualTo("caller gone");
     await().atMost(PATIENCE).until(() -> !isRunning("HttpProxy.exchange"));
+  }
+
+  @Test
+  void aTargetThatIsNoValidUriIsRefused() throws Exception {
+    List<String> answers =
+        askTheModel(
+            "for path in '/a%5B1%5D', '/a[1]', '/50%off': print(ascii(get('http://model' + path)).strip(chr(39)).split()[0])");
+    assertThat(answers).hasSize(3).startsWith("/a%5B1%5D");
+    ExpectedFailure.of(
+        "sidecar-refuses-odd-requests", () -> assertThat(answers).doesNotContain("400"));
   }
 
   @Test
