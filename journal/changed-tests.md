@@ -1,6 +1,6 @@
 # Are the changed tests as strict as before?
 
-A fault test may not be eased, and somebody who did not write a change to one must check it. An independent tester (a model), which wrote none of the code, **read these changes and did not run them**. The remedies are untried too.
+A fault test may not be eased, and somebody who did not write a change to one must check it. An independent tester (a model), which wrote none of the code, **read these changes and did not run them**. A remedy that is still listed in this first table is untried.
 
 It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("recent" below) and in 0ec81624, and the earlier changes to fault tests that nobody else had checked. Of 64be5a2b it read only part of the simulation's changes.
 "Intended" means that the test follows an intended change of behaviour. Commits' new test files were not judged.
@@ -9,7 +9,7 @@ It read each change to an existing test or checker from 8d4a3773 to d293c6f0 ("r
 | --- | --- | --- | --- | --- |
 | The promise check's `Machine` and `Victim` spoil no root's disk while another root is not yet a member again | 0ec81624 | Was weaker | The rule also stopped two bad disks of five, and a root that never rejoined failed nothing. Since c866f920 a minority may be bad, and each root must rejoin by the run's end. | |
 | The stall rule excuses `TOPIC ads` while two control nodes are down in a blackout | 4f5fbd3f | **Weaker** | The rule and the manual were changed to fit a failure: that consumer's allowed records may wait out the blackout, as may those of `TOPIC trainer` by now. The README states the exception, and the changelog's promise of "over a minute" does not. | Judge both flows by the old rule too, and report that as an expected failure. |
-| `Clients.piped` tries again if statements want the pool | 2e27e3e8, ed792a9b | Was weaker, and in three tests still is | Any use of the pool was forgiven, which `SameValuesTest` relied on. It now tries again only if a time limit may have passed, and the check after a change of type uses that. Its author has run this, and nobody has checked it. `pipedInTheEnd` keeps the old rule for a failover, killed connections and 400 writes at once, where a fallback can be right and the test cannot tell. "Only once" was not taken, as a busy machine may pass a limit twice. | |
+| `Clients.piped` tries again if statements want the pool | 2e27e3e8, ed792a9b | Was weaker, and in three tests still is | Any use of the pool was forgiven, which `SameValuesTest` relied on. It now tries again only if a time limit may have passed, and the check after a change of type uses that. The last section judges that. `pipedInTheEnd` keeps the old rule for a failover, killed connections and 400 writes at once, where a fallback can be right and the test cannot tell. "Only once" was not taken, as a busy machine may pass a limit twice. | |
 | The stand-in's `ShardLoader` waits 60 s for the roots, from 6 s | 0ec81624 | **Weaker**, in set-up | The limit was raised after failures that were not traced, so roots with no fault may be silent for a minute unnoticed. | Keep the patience, but time `raise`, and count over 6 s as a failure in the verdict. |
 | `TrueAnswersInFaultsTest` waits for all roots, and for its first answer | 5e091c60 | Was weaker | The wait for all roots is sound, but healthy roots could also fail the first requests. The first must now succeed again. | |
 | The promise check's `Judge` demands only the half of a forbidden pair that the trainer holds; `StockKafkaClientsTest` expects an age after a city to be skipped | Recent | Intended; not in the changelog | Both had demanded [a forbidden combination](bugs/combination-passes-in-parts.md). Since c866f920 the judge fails a trainer or analyst that gets both halves. | |
@@ -59,7 +59,7 @@ An independent tester (a model) **read these changes and did not run them**, up 
 
 ## From 97e2d5a7 on
 
-An independent tester (a model) **read these changes and did not run them**, up to 8681e78c. It also read the new test classes, for races and for tests that assert nothing, and found none of the latter. The remedies for `HazardsTest`, `EmptyRootsWinTest`, `Restore`, `assertWithheld` and `HungPrimaryTest` were applied as proposed, and not checked again. That for the stand-in's checker is still to do.
+An independent tester (a model) **read these changes and did not run them**, up to 8681e78c. It also read the new test classes, for races and for tests that assert nothing, and found none of the latter. The remedies for `HazardsTest`, `EmptyRootsWinTest`, `Restore`, `assertWithheld` and `HungPrimaryTest` were applied as proposed, and not checked again. Those for the stand-in's checker and the simulation's suspended hosts are judged in the last section.
 
 | Change | Commit | Verdict | Why | To give the strictness back |
 | --- | --- | --- | --- | --- |
@@ -77,3 +77,22 @@ An independent tester (a model) **read these changes and did not run them**, up 
 | `RulesTest`, `ClocksAndCopiesTest`, `HeldLabelsTest`, `SilentBootstrapTest`, `StampsTest`, `SameResultsTest`, `EverydayToolsTest` and the tests of open bugs | Several | As strict | Expected failures become assertions, move, or show what is left of their bugs. | |
 | `SimulationTest` counts 100 digests | d34e3c4f | As strict | Each seed has a fifth run, and the other four keep their settings. | |
 | All other changed tests and checkers | Several | As strict | They add cases or assertions, move code, or follow a signature. | |
+
+## From 58127e69 on
+
+An independent tester (a model) **read these changes and did not run them**, up to c9364ab4. No fault test's limits, timing, workload or seed were eased. It also read the new tests for races, fixed ports and tests that assert nothing, and found one race.
+
+| Change | Commit | Verdict | Why | To give the strictness back |
+| --- | --- | --- | --- | --- |
+| `IntermediatesTest`'s root may have intermediates | 7d5a1e15 | Intended | Under a root that can have none, a database no longer waits for a stranger's list. The assertions stand, and `ListsInForceTest` has that other case. | |
+| `Clients.piped` excuses a wish for the pool only by a time limit; `SameValuesTest` sends its new text first | 76df2b8a | As strict | It is stricter, as it fails at once on any other wish. After one excuse, and in the three uses of `pipedInTheEnd`, the old rule holds. | |
+| The stand-in's checker excuses a dividing block only for several members | fc9251e9 | As strict | It is stricter, and `JudgeTest` demands the new failure. | |
+| The simulation delivers a dead process's commits while its host is suspended | ebf30261 | As strict | It is stricter. The boot clock runs through a suspension, so it tells which commits precede their deadline. | |
+| `TrueAnswersInFaultsTest`'s first request; `RevocationTest`'s case with a database | a82bbc2f | As strict | They have back the strictness that they had lost. | |
+| The simulation's rounds have 50 seeds, from 500 | 48b56838 | As strict | A range stops sooner only after a violation. | |
+| Each job has its own System V memory | d92f8ed3 | As strict | Only other jobs' leftovers are gone. | |
+| `KafkaSettingsTest` gives its admin's address by another property | ea87bafd | As strict | Spring Boot overrode the old one. | |
+| `IndirectLabelsTest`, `PositionalDefaultsTest`, `AsPostgresTest` and `PlainTracesTest` | Several | As strict | Expected failures become assertions, with more cases. | |
+| New: `PoolerTest`'s two transactions in a full pool | 094fc67d | Had a race | Both could get 40001 after a slow first load of the schema. d3a154e5 mends that in the guard. | |
+| New: the expected failures of `SilentCellsTest`'s plain resume and `PoolerTest`'s lone transaction, and `CellsTest`'s refused heir | a82bbc2f, 094fc67d, 8bc9c28a | Loose | Each takes any error, so a timeout on a busy machine passes for the one that is meant. | Assert each error's code or words. |
+| All other changed tests and checkers | Several | As strict | They add cases or assertions, move code, or follow a signature. `CollectorTest` is as it was, since its fix was undone. | |
