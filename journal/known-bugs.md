@@ -12,8 +12,8 @@ A model checked each name against the known issues and its journal page, and tha
 | --- | --- | --- | --- | --- | --- |
 | 1 | 36 | 22 | 11 | 3 | 72 |
 | 2 | 19 | 26 | 2 | 7 | 54 |
-| 3 | 11 | 43 | 0 | 0 | 54 |
-| All | 66 | 91 | 13 | 10 | 180 |
+| 3 | 15 | 39 | 0 | 0 | 54 |
+| All | 70 | 87 | 13 | 10 | 180 |
 
 ## Rank 1
 
@@ -55,7 +55,7 @@ A model checked each name against the known issues and its journal page, and tha
 | [offsets-expire-by-wall-clock](bugs/offsets-expire-by-wall-clock.md) | Fixed | `PositionTest`, `RetentionClockTest`. |
 | [observed-exit-launders](bugs/observed-exit-launders.md) | Fixed | `ExitsOpenBugsTest`. A restore of the roots can still lose an unlisted peer's mark. |
 | [observed-audit-holds-data](bugs/observed-audit-holds-data.md) | Fixed | `ExitsOpenBugsTest`, `ObservedExitsTest`. |
-| [unseen-places](bugs/unseen-places.md) | Open | Partly mended. `OpenBugsTest`. |
+| [unseen-places](bugs/unseen-places.md) | Open | Partly mended. `BoundedMapsTest`, `OpenBugsTest`. |
 | [unseen-rollbacks](bugs/unseen-rollbacks.md) | Open | `UnseenRollbackTest`. |
 | [kafka-work-unseen](bugs/kafka-work-unseen.md) | Open | Partly mended. `OpenBugsTest`. |
 | [dump-undoes-erasure](bugs/dump-undoes-erasure.md) | Open | Partly mended. `OpenAdoptionBugsTest`. |
@@ -135,7 +135,7 @@ A model checked each name against the known issues and its journal page, and tha
 | [two-brokers-stay-apart](bugs/two-brokers-stay-apart.md) | Open | No test under this name. |
 | [probes-keep-a-primary-busy](bugs/probes-keep-a-primary-busy.md) | Open | No test under this name. |
 | [pipeline-overload-untested](bugs/pipeline-overload-untested.md) | Open | No test under this name. |
-| [sidecar-needs-roots](bugs/sidecar-needs-roots.md) | Open | No test under this name. |
+| [sidecar-needs-roots](bugs/sidecar-needs-roots.md) | Open | `AbsentRootsTest`. |
 | [first-send-blocks-loop](bugs/first-send-blocks-loop.md) | Open | `EventLoopTest`. |
 | [K43](bugs/K43.md) | Open | Partly mended. `HeirsTest`, `RulesTest`. |
 | [K44](bugs/K44.md) | Open | Partly mended. `KernelTimerTest`. |
@@ -157,7 +157,11 @@ A model checked each name against the known issues and its journal page, and tha
 | --- | --- | --- |
 | [kafka-new-producer-waits-for-frozen-broker](bugs/kafka-new-producer-waits-for-frozen-broker.md) | Fixed | `SilentBootstrapTest`. |
 | [status-before-enrol](bugs/status-before-enrol.md) | Fixed | `EnrolledSampleTest`. |
+| [positional-insert-refused](bugs/positional-insert-refused.md) | Fixed | `EffectsTest`, `PositionalDefaultsTest`. |
+| [autosave-drops-label](bugs/autosave-drops-label.md) | Fixed | `IndirectLabelsTest`. |
 | [pure-loop-refused](bugs/pure-loop-refused.md) | Fixed | `PureFunctionsTest`. |
+| [script-typo](bugs/script-typo.md) | Fixed | `AsPostgresTest`. |
+| [copy-counted-thrice](bugs/copy-counted-thrice.md) | Fixed | `FlowCountsTest`. |
 | figure-from-leaking-build | Fixed | The figure is out of the README and the manual. |
 | manual-disagrees | Fixed | See [the contradictions](contradictions.md). |
 | [console-none-behind](bugs/console-none-behind.md) | Fixed | **No test.** `fence.js` shows the count only above 0. |
@@ -173,38 +177,34 @@ A model checked each name against the known issues and its journal page, and tha
 | [restore-blocks-sourceless-table](bugs/restore-blocks-sourceless-table.md) | Open | `RestoredTablesTest`. |
 | [fresh-defaults-block-table](bugs/fresh-defaults-block-table.md) | Open | `FreeKeysTest`. |
 | [free-keys-wait-behind-vacuum](bugs/free-keys-wait-behind-vacuum.md) | Open | `FreeKeysTest`. |
-| [raise-waits-for-operators-load](bugs/raise-waits-for-operators-load.md) | Open | Partly mended. No test under this name. |
+| [raise-waits-for-operators-load](bugs/raise-waits-for-operators-load.md) | Open | Partly mended. `OpenFaultsTest`. |
 | [vouch-blocked-by-waiting-write](bugs/vouch-blocked-by-waiting-write.md) | Open | Partly mended. No test under this name. |
 | withdrawals-end-large-queries | Open | `MembersOpenBugsTest`. |
 | [batches-block-others](bugs/batches-block-others.md) | Open | Now rank 2. `ConsentOpenBugsTest`. |
 | [check-suspends-roots](bugs/check-suspends-roots.md) | Open | Partly mended. Now rank 2. No test under this name. |
 | K32 | Open | `OpenFaultsTest`. |
 | [K64](bugs/K65.md) | Open | `OpenFaultsTest`. |
-| K63 | Open | `OpenBugsTest`. |
-| K68 | Open | `OpenBugsTest`. |
-| K69 | Open | `OpenBugsTest`. |
+| [K63](bugs/K63.md) | Open | `OpenBugsTest`. |
+| [K68](bugs/K68.md) | Open | `OpenBugsTest`. |
+| [K69](bugs/K69.md) | Open | `OpenBugsTest`. |
 | [reactor-sealed-worker-blocked](bugs/reactor-sealed-worker-blocked.md) | Open | `ReactorOpenBugsTest`. |
 | [K67](bugs/K67.md) | Open | `EarlierCopiesTest`. |
 | [K54](bugs/K54.md) | Open | `AuditCellTest`. |
-| positional-insert-refused | Open | `PositionalDefaultsTest`. |
 | [label-sticks-to-process](bugs/label-sticks-to-process.md) | Open | `OpenBugsTest`. |
 | [child-read-turns-past-into-label](bugs/child-read-turns-past-into-label.md) | Open | `AfterTheScopeTest`. |
-| [commit-closes-own-row](bugs/commit-closes-own-row.md) | Open | No test under this name. |
+| [commit-closes-own-row](bugs/commit-closes-own-row.md) | Open | `GivenValuesTest`. |
 | [firing-an-event-raises-caller](bugs/firing-an-event-raises-caller.md) | Open | `OpenBugsTest`. |
-| reply-raises-process | Open | `RepliesTest`. |
-| [K65](bugs/K65.md) | Open | No test under this name. |
+| [reply-raises-process](bugs/reply-raises-process.md) | Open | `RepliesTest`. |
+| [K65](bugs/K65.md) | Open | `OpenFaultsTest`. |
 | [K71](bugs/K65.md) | Open | `OpenFaultsTest`. |
-| [free-keys-close-permitted-rows](bugs/free-keys-close-permitted-rows.md) | Open | No test under this name. |
+| [free-keys-close-permitted-rows](bugs/free-keys-close-permitted-rows.md) | Open | `OpenFaultsTest`. |
 | [same-key-update-closes-table](bugs/same-key-update-closes-table.md) | Open | `OpenFaultsTest`. |
-| [listed-keys-label-whole-table](bugs/listed-keys-label-whole-table.md) | Open | No test under this name. |
+| [listed-keys-label-whole-table](bugs/listed-keys-label-whole-table.md) | Open | `OpenFaultsTest`. |
 | [consent-needless-after-restore](bugs/consent-needless-after-restore.md) | Open | No test under this name. |
-| [autosave-drops-label](bugs/autosave-drops-label.md) | Open | `IndirectLabelsTest`. |
-| [script-typo](bugs/script-typo.md) | Open | `AsPostgresTest`. |
 | [engine-column-origin](bugs/engine-column-origin.md) | Open | `DescriptionsTest`. |
-| [copy-counted-thrice](bugs/copy-counted-thrice.md) | Open | No test under this name. |
 | [weaving-shows-through](bugs/weaving-shows-through.md) | Open | `OpenBugsTest`. |
 | [pool-queue](bugs/pool-queue.md) | Open | `StockThreadsTest`. |
-| [sessions-lost-with-key](bugs/sessions-lost-with-key.md) | Open | No test under this name. |
+| [sessions-lost-with-key](bugs/sessions-lost-with-key.md) | Open | `SavedSessionsTest`. |
 | [long-name-keeps-role](bugs/long-name-keeps-role.md) | Open | `OperationsTest`. |
 | [retire-with-warden-down](bugs/retire-with-warden-down.md) | Open | `RetirementTest`. |
 | [loads-of-many-tables](bugs/loads-of-many-tables.md) | Open | No test under this name. |
@@ -215,7 +215,7 @@ A model checked each name against the known issues and its journal page, and tha
 `KnownIssuesTest` had let six leaks have such a test and no row. It now exempts no name, counts a name that is no literal as unlisted, and demands a test for each row of the README.
 It asks none for outages and needless refusals, and the tables above show which lack one.
 
-`adapters/jdbc/mutants` is still recorded as missing 4 of its 31 cases ([K77](bugs/unexplained.md)). That is a gap in a test, which [the manual](../docs/testing.md#two-worlds) states. Its last full run predates most of these fixes.
+`adapters/jdbc/mutants` still misses some of its 34 cases ([K77](bugs/unexplained.md)): three of the 21 that [last ran](two-worlds.md#later-runs). That is a gap in a test, which [the manual](../docs/testing.md#two-worlds) states.
 
 ## Promises that had been weakened since 87e1fe6a
 
@@ -249,8 +249,8 @@ Independent testers (models) [read the changes](changed-tests.md), and did not r
 | Change | State |
 | --- | --- |
 | The promise check excuses consumers that must audit in a blackout. | **Still weaker.** See consumer-stops-in-outage. |
-| `Clients.piped` tries again if statements want the pool. | **Still weaker.** |
-| `TrueAnswersInFaultsTest` waits for its first answer. | **Still weaker**, in its set-up. |
+| `Clients.piped` tries again if statements want the pool. | Only after a time limit now. Three tests keep the old rule. |
+| `TrueAnswersInFaultsTest` waits for its first answer. | It has its strictness back. |
 | The stand-in's joins accept an empty payload. | **Still weaker** ([the reading](last-check.md)). |
 | `TwoWorldsByKeyTest` plays six seeds for four. | Unchanged. Its floor is 3% again, which the first four seeds alone miss. |
 | `HealthTest` gives a slow link 31 rounds. | The rounds are unchanged. It follows the documented rule, which is slower. |
@@ -264,7 +264,7 @@ Independent testers (models) [read the changes](changed-tests.md), and did not r
 
 ## Tests that had failed now and then
 
-All 5,857 checks passed in one full run at cf7cd575. One run does not show that a rare failure is gone.
+[The last check](check-of-the-release.md) has the latest runs. A few runs do not show that a rare failure is gone.
 
 | Test | State |
 | --- | --- |
@@ -272,7 +272,7 @@ All 5,857 checks passed in one full run at cf7cd575. One run does not show that 
 | `StoreFaultsTest` | Traced to keepers' slow starts on a starved machine. No label had weakened. Open as [store-faults-outruns-keepers](bugs/store-faults-outruns-keepers.md). |
 | `ShortRunTest`; the promise check's seeds 7102 and 7103 | Open as stalls-under-many-faults. |
 | The promise check's seed 4821; `faults.json`, `tidewell.json` | Open as check-suspends-roots, roots-leaderless-under-load and K73. |
-| `BrokerFailoverTest` | Open as two-brokers-stay-apart. It has passed since, and the cause is still not proved. |
+| `BrokerFailoverTest` | Open as two-brokers-stay-apart. It passed ten times in a row at loads of 120 to 200, and the cause is still not proved. |
 | `DemoTest`, `PrivacyAnswersTest`, `AddedBrokerTest`, `TrueAnswersInFaultsTest`, `AbsentStandbyTest`, `WitnessedRootsTest`, `RejoiningTest` | Mended by inference before 135fd41f, and never reproduced. |
 | The two worlds over long ranges | Unchanged: [35.1% answered](bugs/omitted-rows-invert.md), where a run asks for 35%. |
 
