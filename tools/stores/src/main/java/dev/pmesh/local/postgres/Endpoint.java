@@ -30,7 +30,27 @@ record Endpoint(HostAndPort address, Credentials credentials, @Nullable Path rev
     return connect(OWN_DATABASE);
   }
 
+  /** The driver reads the key and the certificate apart, so a renewal can fail a handshake. */
   Connection connect(String database) throws SQLException {
+    while (true) {
+      List<Long> before = keysWritten();
+      try {
+        return connectOnce(database);
+      } catch (SQLException e) {
+        if (keysWritten().equals(before)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private List<Long> keysWritten() {
+    return List.of(
+        credentials.keyFile().toFile().lastModified(),
+        credentials.certFile().toFile().lastModified());
+  }
+
+  private Connection connectOnce(String database) throws SQLException {
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setUrl("jdbc:postgresql://" + address + "/" + database);
     source.setUser("postgres");
