@@ -66,3 +66,18 @@ A second comparison of those two commits kept the totals, but the host withheld 
 | --- | --- | --- |
 | Tax | None; 3.22; 2.10 | None; 2.82; 5.38 |
 | Guarded CPU a request, µs | 2,541; 3,269; 3,326 | 2,984; 3,280; 3,281 |
+
+After the last group, 135fd41f and c9364ab4 ran in turn. The host withheld 2.4%, 1.8% and none of the cores in the new code's guarded turns, and at most 0.3% in the old code's.
+
+| Runs 1; 2; 3 | 135fd41f | c9364ab4 |
+| --- | --- | --- |
+| Tax | 1.51; 1.52; 1.41 | 2.46; 2.05; 1.60 |
+| Guarded p99, ms | 72; 67; 57 | 113; 90; 59 |
+| That of the turn with a tightening | 90; 103; 74 | 188; 136; 110 |
+| The baseline's p99 | 47; 44; 41 | 46; 44; 37 |
+| Guarded p50, ms | 24.0; 23.1; 20.6 | 27.7; 25.1; 19.6 |
+| Guarded CPU a request, µs | 3,454; 3,454; 3,222 | 3,604; 3,698; 3,382 |
+| CPU ratio | 1.35; 1.37; 1.37 | 1.29; 1.36; 1.44 |
+| Violations; needless blocks | 0; 0 | 0; 0 |
+
+All the fixes together take 4 to 7% more CPU a request. **The tax is worse in every run.** The host confounds the first two pairs. In the quiet pair only the turn with a tightening is slower, as it tended to be after the third group. Which fix costs that was not traced.

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -34,7 +34,7 @@ class EndpointTest {
     Files.setLastModifiedTime(own.certFile(), FileTime.fromMillis(0));
     CompletableFuture<Integer> handshakes;
 
-    try (ServerSocket server = new ServerSocket(0, 5, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket server = new ServerSocket(0, 5, InetAddresses.forString("127.0.0.1"))) {
       IntConsumer renew =
           number -> {
             if (number < renewals) {
