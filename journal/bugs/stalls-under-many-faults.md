@@ -40,3 +40,7 @@ That is [mended](recovery-waits-for-neighbours.md).
 It had 270,115 transfers, 25 faults and 190 tightenings, and its worst stall was 18.4 s unexcused. That is one run, and does not show which change helped. The seeds above were not run again.
 
 `ShortRunTest` also failed once in this way, at a load of over 100 on 32 cores. Four flows from the database to `match` stood still for 20.2 s that no fault excused. It found no other violation.
+
+## With the shipped defaults
+
+With reserves and consent, seed 7103 [passed](../check-of-the-release.md) on a quiet machine, where its worst unexcused stall was 7.9 s. Another seed had 17.2 s at a load of 55. `ShortRunTest` failed again at 160. So the stalls do grow with the load, and this stays open.
