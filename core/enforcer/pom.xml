@@ -20,5 +20,9 @@
       <groupId>dev.pmesh</groupId>
       <artifactId>pmesh-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -201,7 +201,7 @@ public final class Peer {
   @CheckReturnValue
   public @Nullable Denial widen(HandOver handOver, Zone zone, Label label) {
     Denial denial = admit(zone, label);
-    denial = denial != null ? denial : handOver.widen(zone, label);
+    denial = denial != null ? denial : handOver.widen(zone, label).denial();
     remember(label, denial);
     return denial;
   }

@@ -2,8 +2,8 @@ package dev.pmesh.exits;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.internal.deadlines.Watchdog;
 import dev.pmesh.testkit.TestMesh;
-import dev.pmesh.weaver.deadlines.Watchdog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;

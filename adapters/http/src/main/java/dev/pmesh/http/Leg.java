@@ -192,7 +192,7 @@ final class Leg<T> {
     }
     Label label = from.label();
     HandOver exit = handOver;
-    Denial denial = exit == null ? peer.send(from, label) : exit.widen(from, label);
+    Denial denial = exit == null ? peer.send(from, label) : exit.widen(from, label).denial();
     if (denial != null) {
       throw stopped(denial);
     }

@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer;
 
 import com.google.common.base.Splitter;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
@@ -244,7 +245,12 @@ public final class Enforcer implements AutoCloseable {
     return new Consents(gate, link);
   }
 
-  /** The checks that adapters use. */
+  /** What adapters are built on. */
+  public Boundary boundary() {
+    return gate.boundary();
+  }
+
+  /** The checks that the agent and the SQL guard use. Other adapters use {@link #boundary}. */
   public Gate gate() {
     return gate;
   }

@@ -62,11 +62,11 @@ final class FlowCounter {
   }
 
   void count(String source, Target target, Label label, Outcome outcome) {
-    count(source, null, source.hashCode(), target, label, outcome);
+    count(source, null, source.hashCode(), target, label, outcome, 1);
   }
 
-  void count(Origin origin, Target target, Label label, Outcome outcome) {
-    count(origin.name(), origin, origin.hashCode(), target, label, outcome);
+  void count(Origin origin, Target target, Label label, Outcome outcome, int times) {
+    count(origin.name(), origin, origin.hashCode(), target, label, outcome, times);
   }
 
   private void count(
@@ -75,7 +75,8 @@ final class FlowCounter {
       int sourceHash,
       Target target,
       Label whole,
-      Outcome outcome) {
+      Outcome outcome,
+      int times) {
     Label label = whole.withoutSubjects();
     int hash = (label.hashCode() * 31 + target.nameHash) * 31 + sourceHash;
     int first = (hash * 0x9E3779B9) >>> 16;
@@ -93,18 +94,18 @@ final class FlowCounter {
           && Objects.equals(flow.label, label)
           && flow.source.equals(source)
           && Objects.equals(flow.origin, origin)) {
-        flow.increment();
+        flow.add(times);
         return;
       }
     }
-    spill(new Flow(hash, source, origin, target, label, outcome).take());
+    spill(new Flow(hash, source, origin, target, label, outcome).take(), times);
   }
 
-  private void spill(Counted flow) {
+  private void spill(Counted flow, long times) {
     if (spilled.size() < MAX_SPILLED || spilled.containsKey(flow)) {
-      spilled.merge(flow, 1L, Long::sum);
+      spilled.merge(flow, times, Long::sum);
     } else {
-      uncounted.increment();
+      uncounted.add(times);
     }
   }
 

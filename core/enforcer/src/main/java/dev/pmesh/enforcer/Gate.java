@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.RefusedException.Reason;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Divisible;
 import dev.pmesh.enforcer.spi.Registry;
@@ -23,7 +24,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checks that adapters are built on. Application code has no need of them.
+ * The checks under the adapters' {@link Boundary}, which the agent and the SQL guard make directly.
+ * Other code has no need of them.
  *
  * <p>A method whose name starts with {@code try} gives null if the transfer may go ahead. It never
  * blocks, but {@linkplain #tryPrepare once for a peer or an observed flow}. The others wait for a
@@ -49,6 +51,7 @@ public final class Gate {
   private final Denials gathered;
   private final Judge judge;
   private final Zoneless zoneless;
+  private final Boundary boundary = new GateBoundary(this);
 
   Gate(String service, ProcessLabel process, ControlLink link, AuditSink audit) {
     this.targets =
@@ -272,10 +275,14 @@ public final class Gate {
 
   /** Counts a flow that needs no check of its own, as it is part of one that went ahead. */
   public void count(Origin origin, Target target, Label label, Outcome outcome) {
+    flows.count(origin, target, label, outcome(target, label, outcome), 1);
+  }
+
+  private Outcome outcome(Target target, Label label, Outcome outcome) {
     Destination to = target.under(lastPolicy());
     boolean observed =
         to.observes() && outcome == Outcome.ALLOWED && to.check(label) != Verdict.ALLOW;
-    flows.count(origin, target, label, observed ? Outcome.OBSERVED : outcome);
+    return observed ? Outcome.OBSERVED : outcome;
   }
 
   /** Counts public data that goes to a sink unchecked, since its source may gain a category. */
@@ -379,7 +386,7 @@ public final class Gate {
   /** Blocks a read of data that has no label, and that a source would give one. */
   @CheckReturnValue
   public Denial rejectUnsourced(Origin origin, String rule, String reference) {
-    flows.count(origin, self, Label.PUBLIC, Outcome.UNSOURCED);
+    flows.count(origin, self, Label.PUBLIC, Outcome.UNSOURCED, 1);
     return denials.block(null, origin.name(), self.name(), rule, version(), reference, List.of());
   }
 
@@ -511,6 +518,20 @@ public final class Gate {
             failure -> {
               throw denials.refusal(Reason.NO_AUDIT);
             });
+  }
+
+  Boundary boundary() {
+    return boundary;
+  }
+
+  /** Checks a read whose label is made of several. The caller counts it if it goes ahead. */
+  @Nullable Denial tryCheck(
+      Policy held, Label label, String source, String reference, List<AuditEvent.Entry> parts) {
+    return judge.check(held, label, self, source, null, reference, denials, parts);
+  }
+
+  void countRead(Origin origin, Label label, int items) {
+    flows.count(origin, self, label, outcome(self, label, Outcome.ALLOWED), items);
   }
 
   Judge judge() {

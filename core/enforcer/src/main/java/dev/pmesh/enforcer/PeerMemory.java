@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Destination;
@@ -62,10 +63,29 @@ final class PeerMemory {
     /** A later version may have brought marks with it, or a second entry for an address. */
     final long version;
 
+    private final PerVersion<Long, RuntimeException> restores =
+        new PerVersion<>() {
+          @Override
+          protected Long lookUp(Policy policy) {
+            return policy.idsSetAside();
+          }
+        };
+
     Marks(Map<String, Label> labels, Policy heldBefore) {
       this.labels = labels;
       this.idsSetAside = heldBefore.idsSetAside();
       this.version = heldBefore.version();
+    }
+
+    boolean isOfSameRoots(Policy policy) {
+      return idsSetAside == restores.under(policy);
+    }
+  }
+
+  /** A mark that is no peer's: the keys of what it has, and of what every reader knows of that. */
+  record Mark(String sent, String known) {
+    static Mark named(String name) {
+      return new Mark(PeerMarks.PREFIX + "store/" + name, PeerMarks.PREFIX + "store-known/" + name);
     }
   }
 
@@ -85,7 +105,7 @@ final class PeerMemory {
       Map<String, Label> labels = peer.under(policy).stateless() ? Map.of() : marks.labels;
       this.marks = marks;
       this.version = policy.version();
-      Map<String, Label> trusted = marks.idsSetAside == policy.idsSetAside() ? labels : Map.of();
+      Map<String, Label> trusted = marks.isOfSameRoots(policy) ? labels : Map.of();
       String address = peer.address;
       this.entrustedByName = PeerMarks.KNOWN.of(trusted, policy, peer.name());
       this.entrusted =
@@ -113,22 +133,65 @@ final class PeerMemory {
   /** The label of what has arrived from a peer by now. */
   Label heldBy(Policy policy, Target peer) {
     if (!peer.under(policy).stateless()) {
-      if (!read) {
-        read = true;
-      }
-      long arrived = HolderClock.nanos();
-      if (marks.version < policy.version()
-          || (deadlineNanos - arrived <= 0
-              && !link.registry().isReserved(PeerMarks.CHANGE, copiedNanos))) {
-        try {
-          renewPast(arrived);
-        } catch (RefusedException e) {
-          throw denials.refusal(e.reason());
-        }
-        keepRenewing();
-      }
+      requireFreshCopy(policy);
     }
     return holdings(policy, peer).givesBack;
+  }
+
+  private void requireFreshCopy(Policy policy) {
+    if (!read) {
+      read = true;
+    }
+    long arrived = HolderClock.nanos();
+    if (marks.version < policy.version()
+        || (deadlineNanos - arrived <= 0
+            && !link.registry().isReserved(PeerMarks.CHANGE, copiedNanos))) {
+      try {
+        renewPast(arrived);
+      } catch (RefusedException e) {
+        throw denials.refusal(e.reason());
+      }
+      keepRenewing();
+    }
+  }
+
+  /** A mark as it was when the caller's data arrived, or later. */
+  Label read(Policy policy, Mark mark) {
+    requireFreshCopy(policy);
+    return marks.labels.getOrDefault(mark.sent, Label.PUBLIC);
+  }
+
+  /** Returns once every {@link #read} will cover the label, and says whether that took time. */
+  @CanIgnoreReturnValue
+  boolean raise(Policy policy, Mark mark, Label label) {
+    if (isKnown(policy, mark, label)) {
+      return false;
+    }
+    Lock lock = announcing.get(List.of(mark, label));
+    lock.lock();
+    try {
+      if (!isKnown(policy, mark, label)) {
+        load();
+      }
+      if (!isKnown(policy, mark, label)) {
+        announce(policy, label, List.of(mark.sent), List.of(mark.known));
+        load();
+      }
+      if (!isKnown(policy, mark, label)) {
+        throw new RefusedException(RefusedException.Reason.STALE_POLICY); // The roots went back.
+      }
+      return true;
+    } catch (RefusedException e) {
+      throw denials.refusal(e.reason());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean isKnown(Policy policy, Mark mark, Label label) {
+    Marks now = marks;
+    Map<String, Label> trusted = now.isOfSameRoots(policy) ? now.labels : Map.of();
+    return trusted.getOrDefault(mark.known, Label.PUBLIC).covers(label);
   }
 
   /** See {@link Gate#heldByUnlisted}. */
@@ -219,7 +282,11 @@ final class PeerMemory {
       }
       if (!isEntrusted(policy, label, peer)) {
         if (needsNotice(policy, label, peer)) {
-          announce(policy, label, peer);
+          announce(
+              policy,
+              label,
+              keys(PeerMarks.SENT, policy, peer),
+              keys(PeerMarks.KNOWN, policy, peer));
         } else {
           raise(PeerMarks.SENT, policy, label, peer);
           raise(PeerMarks.KNOWN, policy, label, peer);
@@ -249,23 +316,23 @@ final class PeerMemory {
     keys(mark, policy, peer).forEach(key -> registry().raise(key, label));
   }
 
-  private void announce(Policy policy, Label label, Target peer) {
-    List<?> rise = List.of(keys(PeerMarks.KNOWN, policy, peer), label, policy.idsSetAside());
+  private void announce(Policy policy, Label label, List<String> sent, List<String> known) {
+    List<?> rise = List.of(known, label, policy.idsSetAside());
     BooleanSupplier heard = unheard.get(rise);
     if (heard == null) {
-      heard = giveNotice(policy, label, peer);
+      heard = giveNotice(label, sent);
       unheard.put(rise, heard);
     }
     if (!heard.getAsBoolean()) {
       throw new RefusedException(RefusedException.Reason.NO_CONTROL);
     }
-    raise(PeerMarks.KNOWN, policy, label, peer);
+    known.forEach(key -> registry().raise(key, label));
     unheard.remove(rise);
   }
 
-  private BooleanSupplier giveNotice(Policy policy, Label label, Target peer) {
+  private BooleanSupplier giveNotice(Label label, List<String> sent) {
     Registry registry = registry();
-    raise(PeerMarks.SENT, policy, label, peer);
+    sent.forEach(key -> registry.raise(key, label));
     // If this fails, another sender has changed the value since the rise, which does as well.
     registry.compareAndSet(
         PeerMarks.CHANGE,

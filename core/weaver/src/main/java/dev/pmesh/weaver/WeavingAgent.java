@@ -5,6 +5,8 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.exits.Outlet;
+import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.caches.CacheLibrary;
@@ -50,6 +52,21 @@ public final class WeavingAgent extends JavaAgent {
     HeapBarriers.follow(zone.gate());
     CacheLibrary.entered(zone);
     Arrivals.serveIn(zone);
+  }
+
+  @Override
+  public void ownSocket(Object channel) {
+    Sockets.own(channel);
+  }
+
+  @Override
+  public Runnable ownSocketsUntilRun() {
+    return Sockets.ownUntilRun();
+  }
+
+  @Override
+  public void watch(Object channel, Outlet outlet) {
+    Sockets.know(channel, (socket, blocking) -> outlet.wakeAll());
   }
 
   @Override

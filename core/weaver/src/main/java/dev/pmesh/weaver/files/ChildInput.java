@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.weaver.deadlines.Watchdog;
+import dev.pmesh.enforcer.internal.deadlines.Watchdog;
 import dev.pmesh.weaver.runtime.Internals;
 import java.io.Closeable;
 import java.io.File;

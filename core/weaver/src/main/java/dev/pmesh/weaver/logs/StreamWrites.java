@@ -4,7 +4,7 @@ import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Pass;
-import dev.pmesh.weaver.deadlines.KernelTimer;
+import dev.pmesh.enforcer.internal.deadlines.KernelTimer;
 import dev.pmesh.weaver.runtime.Internals;
 import java.io.FileOutputStream;
 import java.io.IOException;

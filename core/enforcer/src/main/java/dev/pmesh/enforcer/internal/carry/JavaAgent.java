@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Outlet;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -65,6 +66,15 @@ public abstract class JavaAgent {
 
   /** Code in no zone has entered this one. */
   public abstract void entered(Zone zone);
+
+  /** An adapter checks all that goes over this socket. */
+  public abstract void ownSocket(Object channel);
+
+  /** The same for those that this thread connects until it runs the result. */
+  public abstract Runnable ownSocketsUntilRun();
+
+  /** Has each write to a socket wake an outlet's hand-overs. */
+  public abstract void watch(Object channel, Outlet outlet);
 
   /** See {@link Zone#adopt}. */
   public abstract <T> CompletableFuture<T> adopt(CompletionStage<T> stage, Custody owner);

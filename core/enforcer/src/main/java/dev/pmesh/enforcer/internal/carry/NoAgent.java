@@ -3,6 +3,7 @@ package dev.pmesh.enforcer.internal.carry;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Outlet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,17 @@ final class NoAgent extends JavaAgent {
 
   @Override
   public void entered(Zone zone) {}
+
+  @Override
+  public void ownSocket(Object channel) {}
+
+  @Override
+  public Runnable ownSocketsUntilRun() {
+    return () -> {};
+  }
+
+  @Override
+  public void watch(Object channel, Outlet outlet) {}
 
   @Override
   public <T> CompletableFuture<T> adopt(CompletionStage<T> stage, Custody owner) {

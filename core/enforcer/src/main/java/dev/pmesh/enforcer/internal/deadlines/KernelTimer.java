@@ -1,4 +1,4 @@
-package dev.pmesh.weaver.deadlines;
+package dev.pmesh.enforcer.internal.deadlines;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;

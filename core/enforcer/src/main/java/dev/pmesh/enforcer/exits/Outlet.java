@@ -2,7 +2,8 @@ package dev.pmesh.enforcer.exits;
 
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Term;
-import dev.pmesh.weaver.deadlines.KernelTimer;
+import dev.pmesh.enforcer.internal.carry.JavaAgent;
+import dev.pmesh.enforcer.internal.deadlines.KernelTimer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class Outlet {
 
   /** Adds one of the JDK's socket channels or one of Netty's channels, before it has any data. */
   public void addSocket(Object channel) {
-    Sockets.know(channel, (socket, blocking) -> wakeAll());
+    JavaAgent.get().watch(channel, this);
   }
 
   void add(HandOver handOver) {

@@ -1,4 +1,4 @@
-package dev.pmesh.weaver.deadlines;
+package dev.pmesh.enforcer.internal.deadlines;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.protocol.internal.link.Chores;

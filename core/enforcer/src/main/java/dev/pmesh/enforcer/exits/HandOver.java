@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.exits;
 
 import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
@@ -8,12 +9,14 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Term;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
+import dev.pmesh.enforcer.internal.deadlines.KernelTimer;
+import dev.pmesh.enforcer.internal.deadlines.Rounds;
+import dev.pmesh.enforcer.internal.deadlines.Watchdog;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.HolderClock;
-import dev.pmesh.weaver.deadlines.KernelTimer;
-import dev.pmesh.weaver.deadlines.Rounds;
-import dev.pmesh.weaver.deadlines.Watchdog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -66,6 +69,7 @@ public final class HandOver implements AutoCloseable {
   private Transfer transfer;
   private @Nullable KernelTimer timer;
   private volatile @Nullable Denial denial;
+  private volatile Link.@Nullable Memory memory;
   private boolean closed;
   private boolean slow;
 
@@ -186,11 +190,32 @@ public final class HandOver implements AutoCloseable {
     return target.name();
   }
 
-  /** Checks the label of further bytes, and has the hand-over cover them too if that gives null. */
-  public @Nullable Denial widen(Zone from, Label label) {
-    // This may wait, which must not hold up the watchdog.
-    Denial untold = gate.tryPrepare(from, label().join(label), target);
-    return untold != null ? untold : widenNow(from, label);
+  /** Has the peer's memory hear of its label, and of each that it is widened by. */
+  public void tell(Link.Memory peers) {
+    memory = peers;
+    peers.add(label());
+  }
+
+  /**
+   * Checks the label of further bytes, and has the hand-over cover them too if that is allowed. The
+   * check is of its whole label, since the earlier bytes may still be queued.
+   */
+  @CheckReturnValue
+  public Decision<Void> widen(Zone from, Label label) {
+    // These may wait, which must not hold up the watchdog.
+    Link.Memory peers = memory;
+    Denial denied = peers == null ? null : peers.admit(from, label);
+    denied = denied != null ? denied : gate.tryPrepare(from, label().join(label), target);
+    denied = denied != null ? denied : widenNow(from, label);
+    if (denied == null && peers != null) {
+      peers.add(label);
+    }
+    return Decision.of(denied);
+  }
+
+  /** Whether the rules let it be widened by a label. If not, close it and begin another. */
+  public boolean fits(Label label) {
+    return gate.letsThrough(gate.lastPolicy(), label().join(label), target);
   }
 
   private synchronized @Nullable Denial widenNow(Zone from, Label label) {

@@ -1,2 +1,2 @@
 /** Ends a write that would outlast its lease. */
-package dev.pmesh.weaver.deadlines;
+package dev.pmesh.enforcer.internal.deadlines;

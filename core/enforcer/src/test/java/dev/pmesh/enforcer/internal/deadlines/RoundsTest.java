@@ -1,4 +1,4 @@
-package dev.pmesh.weaver.deadlines;
+package dev.pmesh.enforcer.internal.deadlines;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;

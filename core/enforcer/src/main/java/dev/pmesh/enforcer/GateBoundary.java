@@ -1,0 +1,129 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Exit;
+import dev.pmesh.enforcer.adapter.Link;
+import dev.pmesh.enforcer.adapter.ReadBatch;
+import dev.pmesh.enforcer.adapter.Store;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import org.jspecify.annotations.Nullable;
+
+/** The gate as adapters see it. */
+record GateBoundary(Gate gate) implements Boundary {
+  @Override
+  public String service() {
+    return gate.self().name();
+  }
+
+  @Override
+  public Link link(String service) {
+    return new GuardedLink(gate, gate.target(service), false, null);
+  }
+
+  @Override
+  public @Nullable Link link(Identity peer) {
+    if (peer.role() == Role.SERVICE) {
+      return link(peer.name());
+    }
+    return peer.role() == Role.PLAIN ? plainLink(peer.name()) : null;
+  }
+
+  @Override
+  public Link plainLink(String name) {
+    return new GuardedLink(gate, gate.target(name).asPeer(), true, null);
+  }
+
+  @Override
+  public Link plainLink(String name, String authority) {
+    return new GuardedLink(gate, gate.target(name).asPeerAt("net:" + authority), true, null);
+  }
+
+  @Override
+  public Link publicLink(String name) {
+    return new GuardedLink(gate, gate.target(name), true, null);
+  }
+
+  @Override
+  public Link programLink(Link.Memory memory) {
+    return new GuardedLink(gate, gate.self().asPeer(), true, memory);
+  }
+
+  @Override
+  public Store store(String name) {
+    return new GuardedStore(gate, name, false);
+  }
+
+  @Override
+  public Store appendOnlyStore(String name) {
+    return new GuardedStore(gate, name, true);
+  }
+
+  @Override
+  public ReadBatch newReadBatch() {
+    return new Screening(gate);
+  }
+
+  @Override
+  public Exit exit(String sink) {
+    return new GuardedExit(gate, gate.target(sink), null);
+  }
+
+  @Override
+  public Zone zone() {
+    return gate.zone();
+  }
+
+  @Override
+  public @Nullable Zone zoneOrNull() {
+    return gate.zoneOrNull();
+  }
+
+  @Override
+  public @Nullable Zone sendingZone(Zone exchange) {
+    Zone current = gate.zoneOrNull();
+    if (current == null || current.within(exchange)) {
+      return current;
+    }
+    exchange.join(current.label(), "another request");
+    return exchange;
+  }
+
+  @Override
+  public Zone open(Label label, String origin) {
+    return gate.open(label, origin, null);
+  }
+
+  @Override
+  public Denial refuse(RefusedException.Reason reason) {
+    return gate.refuse(reason);
+  }
+
+  @Override
+  public RefusedException refusal(RefusedException.Reason reason, String detail) {
+    return gate.refusal(reason, detail);
+  }
+
+  @Override
+  public boolean observes() {
+    return gate.observes();
+  }
+
+  @Override
+  public Policy policy() {
+    return gate.policy();
+  }
+
+  @Override
+  public Policy lastPolicy() {
+    return gate.lastPolicy();
+  }
+
+  @Override
+  public Registry registry() {
+    return gate.registry();
+  }
+}

@@ -1,0 +1,229 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.Item;
+import dev.pmesh.enforcer.adapter.ReadBatch;
+import dev.pmesh.enforcer.adapter.Store;
+import dev.pmesh.enforcer.internal.store.StoreRules;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Screens items ahead of their hand-over, and remembers the labels that have passed. */
+@SuppressWarnings("ReferenceEquality") // Seals give the same object for the same label.
+final class Screening implements ReadBatch {
+  private static final int SLOT_BITS = 6;
+
+  /** Stands for the items that share a result. It is no removal, so that an erasure stops them. */
+  private static final Item ANY = Item.of(null, new byte[0]);
+
+  private final Gate gate;
+  private final @Nullable Passed[] recent = new Passed[1 << SLOT_BITS];
+  private Policy policy = Policy.EMPTY;
+  private boolean remembersAny;
+  private boolean gathered;
+
+  private static final class Passed implements Screened {
+    final Decision<Screened> decision = new Decision.Allowed<>(this);
+    final GuardedStore store;
+    final long version;
+    final Item item;
+    final Label own;
+    final Label label;
+
+    /** Whether the rules forbid it, and the audit has that. */
+    final boolean observed;
+
+    Passed(GuardedStore store, long version, Item item, Label own, Label label, boolean observed) {
+      this.store = store;
+      this.version = version;
+      this.item = item;
+      this.own = own;
+      this.label = label;
+      this.observed = observed;
+    }
+
+    @Override
+    public Label label() {
+      return label;
+    }
+
+    /** Within a version, only members' choices and the age of a crowd can change the result. */
+    boolean stands(Policy held) {
+      if (version != held.version()) {
+        return false;
+      } else if (!held.consent().isUsed() && !held.consent().hasErasures()) {
+        return true;
+      }
+      StoreRules rules = store.under(held);
+      return (observed ? rules.letsThrough(label) : rules.allows(label))
+          && !rules.isErased(item, label);
+    }
+  }
+
+  Screening(Gate gate) {
+    this.gate = gate;
+  }
+
+  @Override
+  public boolean refresh() {
+    Policy held = gate.policy();
+    boolean changed = held.edition() != policy.edition();
+    policy = held;
+    if (remembersAny && (changed || held.consent().isUsed())) {
+      Arrays.fill(recent, null);
+      remembersAny = false;
+    }
+    return changed;
+  }
+
+  @Override
+  public Decision<Screened> screen(Store store, Item item, byte @Nullable [] seal) {
+    try {
+      Label own = ((GuardedStore) store).ownLabel(item, seal);
+      return own == null
+          ? Decision.denied(store.reject(item, GuardedStore.fault(seal)))
+          : screenLabelled(store, item, own);
+    } catch (RefusedException refusal) {
+      return new Decision.Refused<>(refusal);
+    }
+  }
+
+  @Override
+  public Decision<Screened> screenLabelled(Store store, Item item, Label own) {
+    GuardedStore from = (GuardedStore) store;
+    StoreRules rules = from.under(policy);
+    if (!rules.goesByLabelsAlone()) {
+      return judge(from, rules, item, item, own);
+    }
+    int slot =
+        ((own.hashCode() + from.target.nameHash) * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
+    Passed known = recent[slot];
+    if (known != null && known.store == from && known.own.equals(own)) {
+      return known.decision;
+    }
+    Decision<Screened> decision = judge(from, rules, item, ANY, own);
+    if (decision instanceof Decision.Allowed<Screened> allowed) {
+      recent[slot] = (Passed) allowed.value();
+      remembersAny = true;
+    }
+    return decision;
+  }
+
+  private Decision<Screened> judge(
+      GuardedStore store, StoreRules rules, Item item, Item kept, Label own) {
+    Label label = rules.labelOf(item, own);
+    boolean forbidden = !rules.allows(label);
+    Denial denial = forbidden ? tryScreen(label, store.target, store, item) : null;
+    denial = denial != null || !forbidden ? denial : tryScreen(label, gate.self(), store, item);
+    denial = denial != null ? denial : store.tryErased(policy, item, label);
+    if (denial != null) {
+      gathered = true;
+      return Decision.denied(denial);
+    }
+    return new Passed(store, policy.version(), kept, own, label, forbidden).decision;
+  }
+
+  private @Nullable Denial tryScreen(Label label, Target to, GuardedStore store, Item item) {
+    return to.allows(policy, label)
+        ? null
+        : gate.tryScreen(label, to, store.name(), item.reference());
+  }
+
+  @Override
+  public void flush() {
+    if (gathered) {
+      gathered = false;
+      gate.flushBlocks();
+    }
+  }
+
+  @Override
+  public boolean fits(Label joined) {
+    return gate.self().allows(policy, joined);
+  }
+
+  @Override
+  public boolean stands(List<Screened> items) {
+    return stands(gate.policy(), items);
+  }
+
+  private static boolean stands(Policy held, List<Screened> items) {
+    Screened last = null;
+    for (Screened item : items) {
+      if (item != last && !((Passed) item).stands(held)) {
+        return false;
+      }
+      last = item;
+    }
+    return true;
+  }
+
+  @Override
+  public Decision<Void> admit(Zone zone, List<Screened> items) {
+    try {
+      Policy held = gate.policy();
+      Denial denial = stands(held, items) ? tryTogether(held, zone, items) : stale();
+      if (denial == null) {
+        join(zone, items);
+      }
+      return Decision.of(denial);
+    } catch (RefusedException noLease) {
+      return new Decision.Refused<>(noLease);
+    }
+  }
+
+  /** It is not counted, since the adapter goes on at once. */
+  private static Denial stale() {
+    return Denial.of(new RefusedException(RefusedException.Reason.STALE_POLICY));
+  }
+
+  private @Nullable Denial tryTogether(Policy held, Zone zone, List<Screened> items) {
+    if (items.size() < 2) {
+      return null;
+    }
+    // The zone often has them all already, and then this makes no new label.
+    Label all = zone.label();
+    for (Screened item : items) {
+      all = all.join(item.label());
+    }
+    if (gate.self().allows(held, all)) {
+      return null;
+    }
+    Label joined = Label.joinAll(items.stream().map(Screened::label).toList());
+    if (gate.self().allows(held, joined)) {
+      return null;
+    }
+    List<AuditEvent.Entry> parts =
+        items.stream()
+            .map(Passed.class::cast)
+            .map(item -> new AuditEvent.Entry(item.store.bareName, item.label.withoutSubjects()))
+            .distinct()
+            .toList();
+    return gate.tryCheck(held, joined, ((Passed) items.get(0)).store.name(), zone.id(), parts);
+  }
+
+  private void join(Zone zone, List<Screened> items) {
+    Passed run = null;
+    int length = 0;
+    for (Screened item : items) {
+      if (item != run) {
+        join(zone, run, length);
+        run = (Passed) item;
+        length = 0;
+      }
+      length++;
+    }
+    join(zone, run, length);
+  }
+
+  private void join(Zone zone, @Nullable Passed run, int length) {
+    if (run != null) {
+      gate.countRead(run.store.origin, run.label, length);
+      zone.join(run.label, run.store.bareName);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.pmesh.enforcer.adapter;
+
+import com.google.errorprone.annotations.CheckReturnValue;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Identity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edge of one service, where adapters get their links, stores, exits and zones. Keep a link,
+ * store or exit, rather than ask for each transfer: it stays good across versions of the policy,
+ * and any number of threads may use it.
+ */
+@CheckReturnValue
+public interface Boundary {
+  /** This service's name. */
+  String service();
+
+  /** Another service, which has an enforcer and so exchanges labels. */
+  Link link(String service);
+
+  /** Whoever holds a certificate, or null if its role takes no part in calls. */
+  @Nullable Link link(Identity peer);
+
+  /** A peer with no enforcer. It is taken to give back all that any process has sent it. */
+  Link plainLink(String name);
+
+  /** The same at {@code HOST:PORT}, which others may know under another name. */
+  Link plainLink(String name, String authority);
+
+  /** A peer with no enforcer that is not taken to give anything back: the public. */
+  Link publicLink(String name);
+
+  /** The program behind a sidecar: a plain peer with this service's name, and no source. */
+  Link programLink(Link.Memory memory);
+
+  /**
+   * A store whose items can be replaced or removed, such as a cache or a bucket.
+   *
+   * @param name as the policy has it, with its qualifier: {@code table:sessions}
+   */
+  Store store(String name);
+
+  /** A store that is only appended to, such as a topic. It keeps no store-wide label. */
+  Store appendOnlyStore(String name);
+
+  /** For reading many items, of any stores, on one thread. */
+  ReadBatch newReadBatch();
+
+  /** A sink that checks nothing and is not read, such as a log. */
+  Exit exit(String sink);
+
+  /**
+   * This thread's zone.
+   *
+   * @throws RefusedException if it has none
+   */
+  Zone zone();
+
+  /** As {@link #zone}, for a caller that must not throw. It is to refuse if this gives null. */
+  @Nullable Zone zoneOrNull();
+
+  /**
+   * The zone whose label goes on something that this thread adds to an exchange. That is the
+   * thread's own if it derives from the exchange's, so a reply can be declassified. A foreign zone
+   * joins the exchange's, and never stands in for it.
+   *
+   * @return null if the thread is in no zone, when nobody knows what it holds and it must be
+   *     refused
+   */
+  @Nullable Zone sendingZone(Zone exchange);
+
+  /**
+   * A zone for a call or record that has arrived. {@linkplain Zone#end End} it with the work.
+   *
+   * @param label public, or else one that a link or store has admitted
+   */
+  Zone open(Label label, String origin);
+
+  /** Refuses a transfer for a cause that the adapter found, and counts that. */
+  Denial refuse(RefusedException.Reason reason);
+
+  /** The same with a detail, which must hold no member's data. */
+  RefusedException refusal(RefusedException.Reason reason, String detail);
+
+  /** Whether this service only observes, by the newest policy that it has held. */
+  boolean observes();
+
+  /**
+   * The policy held now, for its names and its version.
+   *
+   * @throws RefusedException if there is no lease on it
+   */
+  Policy policy();
+
+  /** The newest that it has held. It may have no lease, so allow nothing by it. */
+  Policy lastPolicy();
+
+  /** Where facts about a store outlive its disks. */
+  Registry registry();
+}

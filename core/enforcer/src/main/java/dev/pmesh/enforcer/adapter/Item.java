@@ -1,0 +1,55 @@
+package dev.pmesh.enforcer.adapter;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record, row, entry or object, as a {@link Store} needs to see it: to find its member, and to
+ * tie its label to it. A store changes none of the arrays.
+ */
+public interface Item {
+  byte @Nullable [] key();
+
+  /** Null if the item is removed or absent. A digest may stand for a large value. */
+  byte @Nullable [] value();
+
+  /** The header or column of this name, in UTF-8. Null if it has none, or several. */
+  default byte @Nullable [] field(String name) {
+    return null;
+  }
+
+  /** All else that a reader gets with it, such as headers' names and values. Seals cover it. */
+  default List<byte @Nullable []> metadata() {
+    return List.of();
+  }
+
+  /** Whether the store will remove it by itself, at a time that its writer has chosen. */
+  default boolean expires() {
+    return false;
+  }
+
+  /** Whether it stands in for another item, so that its label and not its key says whose it is. */
+  default boolean isStandIn() {
+    return false;
+  }
+
+  /** Its place, for the audit. It must hold no member's data, so not the key. */
+  default String reference() {
+    return "";
+  }
+
+  /** One that is only a key and a value. */
+  static Item of(byte @Nullable [] key, byte @Nullable [] value) {
+    return new Item() {
+      @Override
+      public byte @Nullable [] key() {
+        return key;
+      }
+
+      @Override
+      public byte @Nullable [] value() {
+        return value;
+      }
+    };
+  }
+}
