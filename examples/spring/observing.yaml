@@ -14,6 +14,11 @@ destinations:
   profile-views: {kind: topic, carrier: true}
 sources:
   ad-server: []
+  "route:POST /members": [profile]
+  "route:/members#faith": [profile.religion]
+  "route:GET /members/{id}/*": []
+  "route:GET /visits": []
+  "route:GET /viewed": []
   "table:member": [profile]
   "table:member.faith": [profile.religion]
   "table:viewed_value": [profile.religion]

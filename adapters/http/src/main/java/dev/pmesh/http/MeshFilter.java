@@ -55,6 +55,7 @@ public final class MeshFilter extends HttpFilter {
 
   private final transient Enforcer enforcer;
   private final transient @Nullable Peer anonymous;
+  private final transient InputLabels input;
 
   private final AtomicBoolean warned = new AtomicBoolean();
   private transient volatile ErrorPage.Finder errorPages = ErrorPage.Finder.NONE;
@@ -72,12 +73,14 @@ public final class MeshFilter extends HttpFilter {
   private MeshFilter(Enforcer enforcer, @Nullable Peer anonymous) {
     this.enforcer = enforcer;
     this.anonymous = anonymous;
+    this.input = new InputLabels(enforcer);
     LockedAttributes.mayBeFor(enforcer.credentials());
   }
 
   /**
    * A filter for a service that faces the public. Callers without a certificate count as one plain
-   * peer, whose name must be both a source and a sink of the policy.
+   * peer, whose name must be both a source and a sink of the policy. They reach only the paths that
+   * have a source.
    */
   public static MeshFilter atEdge(Enforcer enforcer, String publicName) {
     return new MeshFilter(enforcer, Peer.end(enforcer.gate(), publicName));
@@ -112,12 +115,20 @@ public final class MeshFilter extends HttpFilter {
     if (reply == null) {
       begin(request, response, chain);
     } else if (request.getDispatcherType() == DispatcherType.ASYNC) {
-      serve(request, response, reply, chain);
+      serve(
+          request,
+          response,
+          reply,
+          (dispatched, itsResponse) -> {
+            input.dispatched(request, reply.caller(), reply.zone());
+            chain.doFilter(dispatched, itsResponse);
+          });
     } else if (isAppendedErrorPage(request, response)) {
       reply.abandon();
     } else if (request.getDispatcherType() != DispatcherType.ERROR
         || ErrorPage.isShownBy(request)) {
       // A forward, an include or the filter's own dispatch to an error page.
+      input.dispatched(request, reply.caller(), reply.zone());
       chain.doFilter(request, response);
       if (request.getDispatcherType() != DispatcherType.INCLUDE && !goesOn(request)) {
         // After a forward, Tomcat closes its own response and passes the wrappers by.
@@ -141,12 +152,21 @@ public final class MeshFilter extends HttpFilter {
 
   /** The outcome of a request's check, which is made once. */
   record Admission(
-      Peer caller, MeshHeaders headers, Zone zone, boolean framed, @Nullable Denial denial) {}
+      Peer caller,
+      MeshHeaders headers,
+      Zone zone,
+      boolean framed,
+      @Nullable FlowException denial) {}
 
   /** Checks a request. Null if its caller is unknown, or is not the one that it comes from. */
   @Nullable Admission admit(HttpServletRequest request) {
+    return admit(RequestInput.withUnreadBody(request));
+  }
+
+  private @Nullable Admission admit(RequestInput sent) {
+    HttpServletRequest request = sent.request();
     if (request.getAttribute(Admission.class.getName()) instanceof Admission earlier) {
-      return earlier;
+      return earlier.denial() == null ? atPresentPath(earlier, request) : earlier;
     }
     Peer known = caller(request);
     if (known == null || (known.plain() && isFromAnEnforcer(request))) {
@@ -161,7 +181,7 @@ public final class MeshFilter extends HttpFilter {
     zone.repliesTo(enforcer.gate().target(caller.name()));
     String frames = caller.plain() ? null : request.getHeader(MeshHeaders.FRAMES);
     // The audit gets the method only. A path may hold data.
-    Denial denial =
+    Denial received =
         caller.receive(
             zone,
             request.getMethod(),
@@ -170,23 +190,41 @@ public final class MeshFilter extends HttpFilter {
                     Direction.REQUEST,
                     Collections.list(request.getHeaders(MeshHeaders.LABEL)),
                     frames));
+    FlowException denial =
+        received == null ? input.admit(sent, caller, zone, known == anonymous) : received.await();
     Arrivals.serveIn(denial == null ? zone : null);
     Admission admission = new Admission(caller, headers, zone, frames != null, denial);
     request.setAttribute(Admission.class.getName(), admission);
     return admission;
   }
 
+  /** A valve may have rewritten the path since the request's check. */
+  private Admission atPresentPath(Admission earlier, HttpServletRequest request) {
+    FlowException denial =
+        input.admit(RequestInput.withUnreadBody(request), earlier.caller(), earlier.zone(), false);
+    return denial == null
+        ? earlier
+        : new Admission(
+            earlier.caller(), earlier.headers(), earlier.zone(), earlier.framed(), denial);
+  }
+
   /** Checks a request. Null if it may not go on, and then it has had its answer. */
   @Nullable Admission admitOrAnswer(HttpServletRequest request, HttpServletResponse response)
       throws IOException {
-    Admission admission = admit(request);
+    return admitOrAnswer(RequestInput.withUnreadBody(request), response);
+  }
+
+  private @Nullable Admission admitOrAnswer(RequestInput sent, HttpServletResponse response)
+      throws IOException {
+    HttpServletRequest request = sent.request();
+    Admission admission = admit(sent);
     if (admission == null) {
       turnAway(request, response);
       return null;
     }
-    Denial denial = admission.denial();
+    FlowException denial = admission.denial();
     if (denial != null) {
-      replyTo(admission, response).stop(denial.await());
+      replyTo(admission, response).stop(denial);
       return null;
     }
     return admission;
@@ -225,7 +263,8 @@ public final class MeshFilter extends HttpFilter {
 
   private void begin(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException {
-    Admission admission = admitOrAnswer(request, response);
+    RequestInput sent = RequestInput.of(request);
+    Admission admission = admitOrAnswer(sent, response);
     if (admission == null) {
       return;
     }
@@ -234,7 +273,7 @@ public final class MeshFilter extends HttpFilter {
       reply.expectFrames(request);
     }
     request.setAttribute(Reply.class.getName(), reply);
-    guardAndServe(request, response, reply, chain);
+    guardAndServe(sent.request(), response, reply, chain);
   }
 
   private static void guardAndServe(

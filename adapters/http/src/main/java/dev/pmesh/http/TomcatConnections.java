@@ -22,16 +22,26 @@ final class TomcatConnections {
    * of HTTP/2.
    */
   static void close(ServletRequest request) {
+    var coyote = coyote(request);
+    Object processor = read(org.apache.coyote.Request.class, "hook", coyote);
+    var socket = (SocketWrapperBase<?>) read(AbstractProcessor.class, "socketWrapper", processor);
+    coyote.action(ActionCode.CLOSE_NOW, null);
+    socket.close();
+  }
+
+  /** Whether a request has a body. Asking its stream would keep a form unparsed. */
+  static boolean hasBody(ServletRequest request) {
+    var coyote = coyote(request);
+    return coyote.getBytesRead() > 0 || !coyote.isFinished();
+  }
+
+  private static org.apache.coyote.Request coyote(ServletRequest request) {
     if (request instanceof ServletRequestWrapper wrapper) {
-      close(wrapper.getRequest());
-    } else if (request instanceof Request tomcats) {
-      Object processor = read(org.apache.coyote.Request.class, "hook", tomcats.getCoyoteRequest());
-      var socket = (SocketWrapperBase<?>) read(AbstractProcessor.class, "socketWrapper", processor);
-      tomcats.getCoyoteRequest().action(ActionCode.CLOSE_NOW, null);
-      socket.close();
-    } else {
-      close((Request) read(RequestFacade.class, "request", request));
+      return coyote(wrapper.getRequest());
     }
+    return request instanceof Request tomcats
+        ? tomcats.getCoyoteRequest()
+        : coyote((Request) read(RequestFacade.class, "request", request));
   }
 
   /**

@@ -41,6 +41,7 @@ class AccessLogsTest {
         "log:web": {kind: sink, purposes: [%s]}
       sources:
         browser: []
+        route:/**: []
       """;
 
   @ParameterizedTest

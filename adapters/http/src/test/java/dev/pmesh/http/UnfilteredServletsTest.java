@@ -27,6 +27,7 @@ class UnfilteredServletsTest {
         "net:127.0.0.1:*": {kind: sink, purposes: [matchmaking], stateless: true}
       sources:
         browser: []
+        route:/**: []
         faith: [religion]
       """;
 

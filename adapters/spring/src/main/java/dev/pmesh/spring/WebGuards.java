@@ -12,6 +12,8 @@ import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.web.server.ConfigurableWebServerFactory;
@@ -120,6 +122,17 @@ public final class WebGuards {
 
     private static boolean asksForCertificates(Ssl ssl) {
       return ssl.isEnabled() && Ssl.ClientAuth.map(ssl.getClientAuth(), false, true, true);
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  @ConditionalOnClass(name = "org.springframework.web.servlet.DispatcherServlet")
+  @ConditionalOnProperty("pmesh.edge")
+  static class Edge {
+    @Bean
+    UnlistedPaths pmeshUnlistedPaths(Enforcer enforcer, ApplicationContext context) {
+      return new UnlistedPaths(enforcer, context);
     }
   }
 

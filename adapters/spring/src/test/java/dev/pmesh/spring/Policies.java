@@ -14,6 +14,8 @@ final class Policies {
         visitors: {kind: sink, purposes: [ads]}
       sources:
         visitors: []
+        route:GET /name: []
+        route:GET /faith: []
         job: []
         scheduled: []
         edit-faith: [religion]

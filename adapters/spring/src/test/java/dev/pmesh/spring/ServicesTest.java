@@ -373,10 +373,12 @@ class ServicesTest {
 
   @Test
   void anEdgeServesACallerWithNoCertificateAsItsSink() throws Exception {
-    String port =
-        start("profiles", "server.port=0", "pmesh.edge=visitors")
-            .getEnvironment()
-            .getProperty("local.server.port");
+    var edge = start("profiles", "server.port=0", "pmesh.edge=visitors");
+    String port = edge.getEnvironment().getProperty("local.server.port");
+    assertThat(edge.getBean(UnlistedPaths.class).lines())
+        .contains("  \"route:/error\": []")
+        .anyMatch(line -> line.contains("route:POST /"))
+        .noneMatch(line -> line.contains("GET /name\""));
     SSLContext anonymous = SSLContext.getInstance("TLS");
     anonymous.init(
         null, new TrustManager[] {mesh.enforcer("ads").credentials().trustManager()}, null);

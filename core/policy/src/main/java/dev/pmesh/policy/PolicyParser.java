@@ -118,8 +118,9 @@ final class PolicyParser {
   }
 
   private Rule.Source source(String name, Yaml value) {
-    valid(name, value);
-    valid(name, Qualifier.bare(name), value);
+    String starless = RequestSources.isOne(name) ? name.replace(Names.STAR, "_") : name;
+    valid(name, starless, value);
+    valid(name, Qualifier.bare(starless), value);
     if (value.isList()) {
       return new Rule.Source(names(value, this::categoryName), null);
     }

@@ -32,6 +32,7 @@ public abstract class ProfileScenario {
         stranger: {kind: sink, purposes: [ads]}
       sources:
         entry: []
+        route:/: []
         legacy: [segment]
         banner: []
       declassifiers:

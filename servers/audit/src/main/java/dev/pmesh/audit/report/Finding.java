@@ -11,6 +11,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Reason;
+import dev.pmesh.policy.RequestSources;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
@@ -172,6 +173,8 @@ final class Finding {
         switch (event.rule()) {
           case AuditEvent.NO_ZONE ->
               "Start this work with Enforcer.enter, and give its route a source.";
+          case RequestSources.UNLISTED ->
+              "Give each of this service's paths a source, such as \"route:POST /members/{id}\". 'pmesh policy init --openapi' drafts them.";
           case "missing label", "damaged label" ->
               policy.destination(event.source()).kind() == Kind.TOPIC
                   ? "Guard all its producers. For the records until then, give the topic a source and run 'pmesh kafka cut-over'."

@@ -7,6 +7,8 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.kafka.BrokerOptions;
 import dev.pmesh.cli.sql.Databases;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "init",
     description = {
-      "Print a first policy for a database's tables and for topics.",
+      "Print a first policy for a database's tables, topics and a service's paths.",
       "It marks the columns whose names or first 100 rows look sensitive, and needs no control plane."
     })
 public final class InitCommand implements Subcommand {
@@ -30,19 +32,31 @@ public final class InitCommand implements Subcommand {
   @Option(names = "--service", paramLabel = "NAME", split = ",", description = "Your services.")
   private List<String> services = List.of();
 
+  @Option(
+      names = "--openapi",
+      paramLabel = "[SERVICE=]FILE",
+      description = "Draft sources for the paths and fields of an OpenAPI file, in JSON or YAML.")
+  private List<String> apis = List.of();
+
   @Mixin private BrokerOptions kafka;
   @Mixin private ControlOptions control;
   @Mixin private Output output;
 
   @Override
-  public Integer call() throws SQLException {
+  public Integer call() throws SQLException, IOException {
     checkArgument(
-        url != null || kafka.given(),
-        "give a database with --url, or brokers with --command-config or --bootstrap");
+        url != null || kafka.given() || !apis.isEmpty(),
+        "give a database with --url, paths with --openapi, or brokers with --command-config or --bootstrap");
     Draft draft = new Draft();
     services.forEach(draft::addService);
     if (url != null) {
       addTables(url, draft);
+    }
+    for (String api : apis) {
+      int equals = api.matches("[^/]+=.+") ? api.indexOf('=') : -1;
+      draft.addRoutes(
+          api.substring(0, Math.max(equals, 0)),
+          Operation.allIn(Path.of(api.substring(equals + 1))));
     }
     for (String cluster : kafka.given() ? kafka.clusters(control) : List.<String>of()) {
       try (var brokers = kafka.connect(control, cluster)) {

@@ -7,6 +7,7 @@ import dev.pmesh.cli.Pmesh;
 import dev.pmesh.jdbc.Server;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -49,6 +50,60 @@ class InitCommandTest {
     var faith = policy.source("table:odd: #\"name.faith").orElseThrow();
     assertThat(policy.destination("shop").check(faith)).isEqualTo(Verdict.ALLOW);
     assertThat(policy.destination("ads").check(faith)).isNotEqualTo(Verdict.ALLOW);
+  }
+
+  @Test
+  void anApiGetsASourceForEachPathAndForFieldsThatLookSensitive() throws Exception {
+    Path api =
+        Files.writeString(
+            dir.resolve("api.yaml"),
+            """
+            \uFEFFopenapi: 3.1.0
+            servers: [{url: "https://{region}.example.com/v1/"}]
+            paths:
+              /owners:
+                get: {parameters: [{$ref: "#/components/parameters/Page"}]}
+                post: &withOwner
+                  requestBody:
+                    content: {application/json: {schema: {$ref: "#/components/schemas/Owner"}}}
+                put: *withOwner
+              /by/{faith}:
+                parameters: [{name: faith, in: path}]
+                get: {responses: {"200": {content: {application/json: {schema: {properties: {email: {}}}}}}}}
+            components:
+              parameters:
+                Page: {name: page, in: query}
+              schemas:
+                Owner:
+                  allOf:
+                    - properties: {telephone: {type: string}, nickname: {type: string}}
+                    - properties: {friends: {type: array, items: {$ref: "#/components/schemas/Owner"}}}
+            """
+                .replace("\n", "\r\n"));
+    String draft = Pmesh.run(dir, 0, "policy", "init", "--openapi=shop=" + api);
+    Policy policy = Policy.EMPTY.next(draft);
+
+    assertThat(policy.rules().sources().names())
+        .map(name -> name + " " + policy.categories(policy.source(name).orElseThrow()))
+        .containsExactlyInAnyOrder(
+            "route:shop GET /v1/owners []",
+            "route:shop POST /v1/owners []",
+            "route:shop PUT /v1/owners []",
+            "route:shop /v1/owners#telephone [contact]",
+            "route:shop GET /v1/by/{faith} [religion]");
+    assertThat(draft)
+        .contains(
+            "POST /v1/owners\": []  # public: friends, nickname", "PUT /v1/owners\": []  # p");
+  }
+
+  @Test
+  void aFileThatDescribesNoApiWholeIsRejectedWithTheCause() throws Exception {
+    Path api = Files.writeString(dir.resolve("api.json"), "{\"name\": \"a package\"}");
+    assertThat(Pmesh.run(dir, 1, "policy", "init", "--openapi=" + api)).contains("has no 'paths'");
+    Files.writeString(
+        api, "{\n\t\"paths\": {\"\\/a\": {\"post\": {\"requestBody\": {\"$ref\": \"b.json\"}}}}}");
+    assertThat(Pmesh.run(dir, 1, "policy", "init", "--openapi=" + api))
+        .contains("b.json", "Bundle");
   }
 
   @Test

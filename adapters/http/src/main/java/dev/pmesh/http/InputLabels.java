@@ -1,0 +1,116 @@
+package dev.pmesh.http;
+
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.RequestSources;
+import dev.pmesh.policy.RequestSources.Source;
+import dev.pmesh.policy.Subjects;
+import jakarta.servlet.http.HttpServletRequest;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a request from a caller with no enforcer the sources of its path and fields, before any of
+ * the application's code sees it.
+ */
+final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
+  private static final String ENTERED = InputLabels.class.getName();
+
+  /** The sources that a request has been judged by, whether or not it had their fields. */
+  private record Judged(Set<Source> sources) {}
+
+  private final Enforcer enforcer;
+
+  InputLabels(Enforcer enforcer) {
+    this.enforcer = enforcer;
+  }
+
+  @Override
+  protected RequestSources lookUp(Policy policy) {
+    return new RequestSources(policy, enforcer.service());
+  }
+
+  /**
+   * Raises the request's zone, or says why the request may not come in.
+   *
+   * @param fromThePublic nothing else says what such a caller sends, so its path must be listed
+   */
+  @Nullable FlowException admit(RequestInput sent, Peer caller, Zone zone, boolean fromThePublic) {
+    if (!caller.plain()) {
+      return null;
+    }
+    try {
+      RequestSources all = under(enforcer.gate().policy());
+      String method = sent.request().getMethod();
+      Set<Source> sources = new LinkedHashSet<>();
+      boolean listed = true;
+      for (String path : sent.paths()) {
+        List<Source> there = all.at(path);
+        sources.addAll(there);
+        listed &= there.stream().anyMatch(source -> source.lists(method));
+      }
+      if (fromThePublic && !listed) {
+        Denial.requireNone(unlisted(caller, zone, method));
+      }
+      if (!sources.isEmpty()) {
+        enter(sources, sent, zone);
+      }
+      return null;
+    } catch (FlowException denied) {
+      return denied;
+    }
+  }
+
+  /** The application has passed the request on to another path, whose sources it gains. */
+  void dispatched(HttpServletRequest request, Peer caller, Zone zone) {
+    FlowException denied = admit(RequestInput.withUnreadBody(request), caller, zone, false);
+    if (denied != null) {
+      throw denied;
+    }
+  }
+
+  /** The audit gets the method only. A path may hold data. */
+  private @Nullable Denial unlisted(Peer caller, Zone zone, String method) {
+    Gate gate = enforcer.gate();
+    Label unknown = gate.observeUnlabelled(caller.name(), RequestSources.UNLISTED, method);
+    if (unknown == null) {
+      return caller.reject(RequestSources.UNLISTED, method);
+    }
+    Denial denial = gate.tryCheck(unknown, gate.self(), caller.name(), method);
+    if (denial == null) {
+      zone.join(unknown, caller.name());
+    }
+    return denial;
+  }
+
+  private void enter(Set<Source> sources, RequestInput sent, Zone zone) {
+    HttpServletRequest request = sent.request();
+    Judged judged =
+        request.getAttribute(ENTERED) instanceof Judged earlier
+            ? earlier
+            : new Judged(new LinkedHashSet<>());
+    // The member whom the caller named. A caller that is nobody's does not make its input so.
+    Label whose = zone.label().subjects().equals(Subjects.NOBODY) ? Label.PUBLIC : zone.label();
+    for (Source source : sources) {
+      if (!judged.sources().contains(source)
+          && (source.isFor(request.getMethod()) || sent.mayChangeMethod())
+          && sent.mayHave(source)) {
+        try (Scope scope = zone.bind()) {
+          enforcer.enter(source.route(), whose).close();
+        }
+      }
+      judged.sources().add(source);
+    }
+    request.setAttribute(ENTERED, judged);
+  }
+}

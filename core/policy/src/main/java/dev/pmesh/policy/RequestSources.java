@@ -1,0 +1,162 @@
+package dev.pmesh.policy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sources that a policy gives one service's HTTP requests, which are named {@code
+ * route:[SERVICE ][METHOD ]/PATH[#FIELD]}. A request gets all that match it.
+ */
+public final class RequestSources {
+  /** The audit's rule for a request from the public at a path that no source lists. */
+  public static final String UNLISTED = "no source for the path";
+
+  private static final Pattern NAME =
+      Pattern.compile(
+          "route:(?:(?<service>[^ /]+) +)??(?:(?<method>(?i:GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS|TRACE|QUERY)) +)?"
+              + "(?<path>/[^#]*)(?:#(?<field>.+))?");
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}_-]+");
+
+  /**
+   * One source.
+   *
+   * @param route its name without the qualifier
+   * @param method in capitals, or null for any
+   * @param field the {@linkplain #words words} of its field, or none if it is the whole request's
+   */
+  public record Source(String route, @Nullable String method, List<String> field) {
+    /** Whether it was written for this method. */
+    public boolean isFor(String requested) {
+      return method == null
+          || method.equals(requested)
+          || (method.equals("GET") && requested.equals("HEAD"));
+    }
+
+    /** Whether it lets a request with this method in. A field's source lists no path. */
+    public boolean lists(String requested) {
+      return field.isEmpty() && isFor(requested);
+    }
+
+    /** Whether it labels a request that has these words. */
+    public boolean isIn(Set<String> words) {
+      return words.containsAll(field);
+    }
+  }
+
+  private final Node root = new Node();
+
+  /** Those for the named service, and those that name none. */
+  public RequestSources(Policy policy, String service) {
+    for (String name : policy.rules().sources().names()) {
+      Matcher parts = NAME.matcher(name);
+      if (parts.matches()
+          && (parts.group("service") == null || parts.group("service").equals(service))) {
+        String method = parts.group("method");
+        List<String> field = new ArrayList<>();
+        words(parts.group("field") == null ? "" : parts.group("field"), field);
+        root.add(
+            segments(parts.group("path")),
+            new Source(
+                Qualifier.bare(name),
+                method == null ? null : method.toUpperCase(Locale.ROOT),
+                List.copyOf(field)));
+      }
+    }
+  }
+
+  /** Whether a source has this form, and so may have stars. */
+  static boolean isOne(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  /** The sources of a decoded path, under any method. Case and empty segments do not count. */
+  public List<Source> at(String path) {
+    List<Source> found = new ArrayList<>();
+    root.collect(segments(path), found);
+    return found;
+  }
+
+  /**
+   * Adds the words of a text, in the form in which fields are compared: {@code owner[Home_Phone]}
+   * has {@code owner} and {@code homephone}.
+   */
+  public static void words(String text, Collection<String> into) {
+    for (Matcher word = WORD.matcher(text); word.find(); ) {
+      into.add(word.group().replace("_", "").replace("-", "").toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private static List<String> segments(String path) {
+    return Arrays.stream(path.toLowerCase(Locale.ROOT).split("/", -1))
+        .filter(segment -> !segment.isEmpty())
+        .toList();
+  }
+
+  /** A tree of segments, so that a request costs by its path and not by the policy. */
+  private static final class Node {
+    private final Map<String, Node> named = new HashMap<>();
+    private final List<Source> here = new ArrayList<>();
+    private @Nullable Node anyOne;
+    private @Nullable Node anyNumber;
+
+    void add(List<String> path, Source source) {
+      if (path.isEmpty()) {
+        here.add(source);
+      } else {
+        child(path.get(0)).add(path.subList(1, path.size()), source);
+      }
+    }
+
+    private Node child(String segment) {
+      if (segment.equals("**") || segment.startsWith("{*")) {
+        anyNumber = anyNumber == null ? new Node() : anyNumber;
+        return anyNumber;
+      }
+      if (segment.contains("{") || segment.contains(Names.STAR)) {
+        anyOne = anyOne == null ? new Node() : anyOne;
+        return anyOne;
+      }
+      return named.computeIfAbsent(segment, first -> new Node());
+    }
+
+    /** Follows all branches at once, so that no path makes it go back. */
+    void collect(List<String> path, List<Source> found) {
+      List<Node> reached = new ArrayList<>();
+      List<Node> open = new ArrayList<>();
+      reach(reached, open);
+      for (String segment : path) {
+        List<Node> next = new ArrayList<>();
+        for (Node node : reached) {
+          Node exact = node.named.get(segment);
+          if (exact != null) {
+            exact.reach(next, open);
+          }
+          if (node.anyOne != null) {
+            node.anyOne.reach(next, open);
+          }
+        }
+        open.stream().filter(node -> !next.contains(node)).forEach(next::add);
+        reached = next;
+      }
+      reached.forEach(node -> found.addAll(node.here));
+    }
+
+    /** A {@code **} matches from here on, and stays open for each later segment. */
+    private void reach(List<Node> reached, List<Node> open) {
+      reached.add(this);
+      if (anyNumber != null && !open.contains(anyNumber)) {
+        open.add(anyNumber);
+        anyNumber.reach(reached, open);
+      }
+    }
+  }
+}
