@@ -15,6 +15,7 @@ import dev.pmesh.audit.report.FlowsView;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.audit.report.Replay;
+import dev.pmesh.audit.report.Unseen;
 import dev.pmesh.audit.report.Why;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -158,6 +159,25 @@ class ReportTest {
         .containsExactly("location.city does not allow ads", "location.precise does not allow ads");
     assertThat(replay.opened()).singleElement().matches(change -> change.flow().count() == 10);
     assertThat(Replay.of(FLOWS, POLICY, POLICY.next(TEXT)).broken()).isEmpty();
+  }
+
+  @Test
+  void flowsNameTheStoresThatHoldACategoryThoughNoEnforcerReadThem() {
+    Policy policy =
+        POLICY.next(
+            TEXT.replace(
+                "sources:\n",
+                """
+                  members: {kind: table, carrier: true}
+                  places: {kind: table, carrier: true}
+                sources:
+                  members.faith: [religion]
+                  places: [location.city]
+                  route:edit-faith: [religion]
+                """));
+    Unseen unseen = FlowsView.of(FLOWS, policy, "religion", null).unseen();
+    assertThat(unseen.stores()).containsExactly("members");
+    assertThat(unseen.notes()).anyMatch(note -> note.startsWith("who read members with no"));
   }
 
   @Test

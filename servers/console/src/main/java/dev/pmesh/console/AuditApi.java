@@ -176,12 +176,17 @@ record AuditApi(Mesh mesh) {
     return Search.ALL
         .from(span.since())
         .to(span.until())
-        .destination(exchange.parameter("destination"))
-        .source(exchange.parameter("source"))
+        .destination(asRecorded(exchange.parameter("destination"), names))
+        .source(asRecorded(exchange.parameter("source"), names))
         .service(exchange.parameter("service"))
         .reference(exchange.parameter("reference"))
         .kind(kind == null ? null : choice(AuditEvent.Kind.class, kind))
         .category(names, exchange.parameter("category"));
+  }
+
+  /** A record has a qualifier only where the policy needs one. */
+  private static @Nullable String asRecorded(@Nullable String name, Policy names) {
+    return name == null ? null : names.shorten(name);
   }
 
   private static @Nullable Instant time(@Nullable String text) {

@@ -50,6 +50,7 @@ final class Exchange {
           "kind",
           "limit",
           "member",
+          "part",
           "reference",
           "service",
           "since",

@@ -1,7 +1,9 @@
 package dev.pmesh.console;
 
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Streams;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.report.FlowGaps;
 import dev.pmesh.audit.report.FlowsView;
@@ -30,15 +32,20 @@ record FlowMap(
     List<Edge> edges,
     Map<String, Long> refusals,
     FlowGaps coverage,
+    List<String> unseen,
     @Nullable String hint) {
   /** For each kind, so that thousands of tables cannot crowd out the services. */
   private static final Map<String, Integer> ALONE = Map.of("service", 36, "topic", 8, "sink", 8);
 
   private static final int ALONE_OTHERWISE = 10;
   private static final int MAX_CATEGORIES = 12;
+  private static final int MAX_INSIDE = 500;
 
-  /** {@code folded} is how many names the node stands for, or 0 if it is one by itself. */
-  record Node(String name, String kind, List<String> purposes, int folded) {}
+  /**
+   * {@code folded} is how many names the node stands for, or 0 if it is one by itself. The first of
+   * those are {@code inside}.
+   */
+  record Node(String name, String kind, List<String> purposes, int folded, List<String> inside) {}
 
   /** The ends are places in the list of nodes. The categories are the first few that were seen. */
   record Edge(
@@ -61,7 +68,11 @@ record FlowMap(
     List<FlowCount> flows =
         FlowsView.matching(report, policy, category)
             .map(f -> f.with(f.outcome().shown(), f.count()))
-            .filter(f -> focus == null || focus.equals(f.source()) || focus.equals(f.destination()))
+            .filter(
+                f ->
+                    focus == null
+                        || FlowsView.isCalled(f.source(), focus)
+                        || FlowsView.isCalled(f.destination(), focus))
             .toList();
     List<Node> nodes = new ArrayList<>();
     Map<String, Integer> places = new HashMap<>();
@@ -76,10 +87,16 @@ record FlowMap(
     List<Edge> edges = new ArrayList<>();
     byEnds.forEach((ends, some) -> edges.add(edge(ends, some, policy)));
     String hint = flows.isEmpty() ? Misspelling.among(policy, focus).orElse(null) : null;
-    return new FlowMap(nodes, edges, report.total().refusals(), FlowGaps.of(report), hint);
+    return new FlowMap(
+        nodes,
+        edges,
+        report.total().refusals(),
+        FlowGaps.of(report),
+        FlowsView.unseen(report, policy, category).notes(),
+        hint);
   }
 
-  /** The names of each kind, most deserving of a node first. */
+  /** The names of each kind: in turns the one with most blocks, and the busiest. */
   private static Map<String, List<Destination>> byKind(List<FlowCount> flows, Policy policy) {
     Map<String, Long> blocked = new HashMap<>();
     Map<String, Long> all = new HashMap<>();
@@ -89,16 +106,27 @@ record FlowMap(
         blocked.merge(name, flow.outcome() == Outcome.ALLOWED ? 0 : flow.count(), Long::sum);
       }
     }
-    Comparator<String> order =
-        Comparator.<String>comparingLong(name -> -blocked.getOrDefault(name, 0L))
-            .thenComparingLong(name -> -all.getOrDefault(name, 0L))
+    Comparator<String> busiest =
+        Comparator.<String>comparingLong(name -> -all.getOrDefault(name, 0L))
             .thenComparing(Comparator.naturalOrder());
+    Comparator<String> mostBlocked =
+        Comparator.<String>comparingLong(name -> -blocked.getOrDefault(name, 0L))
+            .thenComparing(busiest);
     Map<String, List<Destination>> byKind = new TreeMap<>();
     all.keySet().stream()
-        .sorted(order)
-        .map(policy::destination)
+        .collect(groupingBy(name -> policy.destination(name).kind().toString()))
         .forEach(
-            to -> byKind.computeIfAbsent(to.kind().toString(), k -> new ArrayList<>()).add(to));
+            (kind, names) ->
+                byKind.put(
+                    kind,
+                    Streams.zip(
+                            names.stream().sorted(mostBlocked),
+                            names.stream().sorted(busiest),
+                            List::of)
+                        .flatMap(List::stream)
+                        .distinct()
+                        .map(policy::destination)
+                        .toList()));
     return byKind;
   }
 
@@ -108,9 +136,11 @@ record FlowMap(
     int alone = names.size() <= room ? names.size() : room - 1;
     for (int i = 0; i < names.size(); i++) {
       if (i < alone) {
-        nodes.add(new Node(names.get(i).name(), kind, names.get(i).purposes(), 0));
+        nodes.add(new Node(names.get(i).name(), kind, names.get(i).purposes(), 0, List.of()));
       } else if (i == alone) {
-        nodes.add(new Node("", kind, List.of(), names.size() - alone));
+        List<String> inside =
+            names.stream().skip(alone).limit(MAX_INSIDE).map(Destination::name).toList();
+        nodes.add(new Node("", kind, List.of(), names.size() - alone, inside));
       }
       places.put(names.get(i).name(), nodes.size() - 1);
     }

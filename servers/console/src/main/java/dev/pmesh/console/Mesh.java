@@ -76,7 +76,7 @@ final class Mesh implements AutoCloseable {
   /** The flows between a request's {@code since} and {@code until}. */
   FlowReport flows(Exchange exchange) {
     return flows.get(
-        new Window(exchange.parameter("since", "15m"), exchange.parameter("until", "0s")));
+        new Window(exchange.parameter("since", "1h"), exchange.parameter("until", "0s")));
   }
 
   private FlowReport count(Window window) {

@@ -3,6 +3,7 @@ package dev.pmesh.console;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.pmesh.audit.report.CopiesView;
+import dev.pmesh.audit.report.Misspelling;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.Replay;
 import dev.pmesh.control.root.PreviewRoom;
@@ -47,6 +48,7 @@ record PolicyApi(Mesh mesh, PreviewRoom room) {
     router.add("GET /api/v1/status", Audience.STAFF, exchange -> exchange.json(mesh.status()));
     router.add("GET /api/v1/policy", Audience.STAFF, mesh.heavy(this::text));
     router.add("GET /api/v1/policy/categories", Audience.STAFF, this::categories);
+    router.add("GET /api/v1/policy/names", Audience.STAFF, this::names);
     router.add("GET /api/v1/policy/history", Audience.STAFF, this::history);
     router.add("GET /api/v1/policy/where", Audience.STAFF, mesh.heavy(this::where));
     router.add("GET /api/v1/policy/diff", Audience.STAFF, mesh.heavy(this::pastChange));
@@ -68,6 +70,11 @@ record PolicyApi(Mesh mesh, PreviewRoom room) {
 
   private void categories(Exchange exchange) throws IOException {
     exchange.json(Map.of("categories", mesh.policy().rules().categories().names()));
+  }
+
+  private void names(Exchange exchange) throws IOException {
+    exchange.json(
+        Map.of("names", Misspelling.containing(mesh.policy(), exchange.required("part"))));
   }
 
   private void history(Exchange exchange) throws IOException {

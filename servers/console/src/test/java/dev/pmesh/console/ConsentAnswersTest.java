@@ -40,9 +40,36 @@ class ConsentAnswersTest extends InBrowser {
               assertThat(text("#fence-view"))
                   .contains("consent, or a revocation, is not fenced yet"));
       eventually(() -> assertThat(text("#version.warn")).contains("fencing choices"));
+      assertThat(all("#fence-view progress")).isEmpty();
     }
     eventually(() -> assertThat(text("#version.good")).contains("in force"));
     assertThat(text("#fence-view")).doesNotContain("not fenced");
+  }
+
+  @Test
+  @Tag(LONG_TERM)
+  void herCardNamesWhereDataWentWithNoListedStoreAndFollowsTheFence() throws Exception {
+    signIn(Role.AUDITOR);
+    one("a[href='#consent']").click();
+    Gate gate = mesh.gateway.gate();
+    eventually(
+        () -> gate.check(mesh.gateway.consent().of("ann"), gate.target("ads"), "gateway", ""));
+    eventually(
+        () -> {
+          one("#consent-form input").clear();
+          one("#consent-form input").sendKeys("ann\n");
+          await().until(() -> text("#member").contains("As of"));
+          assertThat(text("#member"))
+              .containsSubsequence("may have had the data", "ads", "Counts name no member")
+              .doesNotContain("ranker", "not allowed");
+        });
+
+    try (Transfer slow = gate.tryBegin(mesh.gateway.consent().of("ann"), gate.target("ads"), "")) {
+      assertThat(slow.denial()).isNull();
+      mesh.admin.consent().commit(WITHDRAW);
+      eventually(() -> assertThat(text("#consent-view")).contains("not fenced yet", "not allowed"));
+    }
+    eventually(() -> assertThat(text("#consent-view")).doesNotContain("not fenced yet"));
   }
 
   @Test

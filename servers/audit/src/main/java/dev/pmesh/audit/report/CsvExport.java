@@ -52,7 +52,7 @@ final class CsvExport {
         view.service(),
         view.source(),
         view.destination(),
-        words(view.categories(), "(no valid label)"),
+        words(view.categories(), view.kind().equals("consent") ? "" : "(no valid label)"),
         words(view.purposes(), "*"),
         view.rule(),
         Long.toString(view.policyVersion()),

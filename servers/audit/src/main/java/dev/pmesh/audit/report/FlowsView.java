@@ -3,6 +3,7 @@ package dev.pmesh.audit.report;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.audit.FlowCount;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -16,18 +17,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refusals transfers refused for now, by cause; they belong to no category
  */
-public record FlowsView(List<FlowRow> flows, Map<String, Long> refusals, FlowGaps coverage) {
+public record FlowsView(
+    List<FlowRow> flows, Map<String, Long> refusals, FlowGaps coverage, Unseen unseen) {
 
   /** The flows of a category and its descendants, and to one destination, where those are given. */
   public static FlowsView of(
       FlowReport report, Policy names, @Nullable String category, @Nullable String destination) {
     List<FlowRow> rows =
         matching(report, names, category)
-            .filter(flow -> destination == null || flow.destination().equals(destination))
+            .filter(flow -> destination == null || isCalled(flow.destination(), destination))
             .sorted(Comparator.comparingLong(FlowCount::count).reversed())
             .map(flow -> FlowRow.of(flow, names))
             .toList();
-    return new FlowsView(rows, report.total().refusals(), FlowGaps.of(report));
+    return new FlowsView(
+        rows, report.total().refusals(), FlowGaps.of(report), unseen(report, names, category));
+  }
+
+  /** What no count of a category's flows shows. */
+  public static Unseen unseen(FlowReport report, Policy names, @Nullable String category) {
+    return Unseen.of(matching(report, names, category).toList(), names, category);
+  }
+
+  /** Whether a name that somebody typed, with or without a qualifier, stands for a counted one. */
+  public static boolean isCalled(String counted, String typed) {
+    return Qualifier.spellings(counted).contains(typed)
+        || Qualifier.spellings(typed).contains(counted);
   }
 
   /**

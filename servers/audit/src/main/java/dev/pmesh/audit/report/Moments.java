@@ -20,13 +20,16 @@ public final class Moments {
   private Moments() {}
 
   /**
-   * Reads an age such as {@code 90s}, {@code 15m}, {@code 6h} or {@code 30d}, a UTC date, an ISO
-   * 8601 time with its offset, or a UTC time such as {@code 2027-01-08 13:48}.
+   * Reads {@code now}, an age such as {@code 90s}, {@code 15m}, {@code 6h} or {@code 30d}, a UTC
+   * date, an ISO 8601 time with its offset, or a UTC time such as {@code 2027-01-08 13:48}.
    *
    * @throws IllegalArgumentException for anything else
    */
   public static Instant parse(String text) {
     try {
+      if (text.equalsIgnoreCase("now")) {
+        return Instant.now();
+      }
       if (text.matches("\\d{1,6}[smhd]")) {
         return Instant.now().minus(Duration.parse((text.endsWith("d") ? "P" : "PT") + text));
       }

@@ -31,7 +31,7 @@ export async function request(method, path, { query = {}, body, token, signal } 
 
 export const get = async (path, query, signal) => content(await request('GET', path, { query, signal }));
 
-export const post = async (path, body) => content(await request('POST', path, { body }));
+export const post = async (path, body, query) => content(await request('POST', path, { body, query }));
 
 export async function signIn(ticket) {
   const response = await request('POST', 'session', { token: ticket });

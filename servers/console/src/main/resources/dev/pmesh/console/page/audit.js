@@ -40,9 +40,10 @@ export async function open() {
   }
 }
 
-async function search(filter, until = filter.until) {
-  const first = until === filter.until;
-  const page = await ask('audit', { ...filter, until });
+/** `ends` has the end of each page that was turned to, the one to show last. */
+async function search(filter, ends = []) {
+  const first = ends.length === 0;
+  const page = await ask('audit', { ...filter, until: ends.at(-1) ?? filter.until });
   if (!page) {
     return;
   }
@@ -54,7 +55,9 @@ async function search(filter, until = filter.until) {
     page.records.length === 0
       ? faint(page.older ? 'No match so far.' : 'No record matches.')
       : table(['Time', 'Id', 'Kind', 'From', 'To', 'Label', 'Reference'], page.records, row, MAX_ROWS),
-    page.older && h('p', {}, link('Older records', () => search(whole, page.older))));
+    h('p', {},
+      !first && [link('Newer records', () => search(whole, ends.slice(0, -1))), ' '],
+      page.older && link('Older records', () => search(whole, [...ends, page.older]))));
 }
 
 const label = (record) => [

@@ -6,10 +6,29 @@ import { $, asOfNow, faint, h, notice, pill, pills, reporting, show, table, time
 const form = $('#consent-form');
 let newest = 0;
 
-export async function open() {
-  const turn = ++newest;
-  const { member } = values(form);
+/** The member whose card is shown, and whether a choice was last seen waiting. */
+let member = '';
+let seen;
+
+/** Says while a choice waits for its fence, and renews the card when that changes. */
+export function follow({ fencingChoices }, visible) {
+  show($('#member-waits'), fencingChoices && notice(
+    'A change of consent, or a revocation, is not fenced yet. Until then a service may still go by the earlier choice. Fence shows whom it waits for.'));
+  const changed = seen !== undefined && seen !== fencingChoices;
+  seen = fencingChoices;
+  if (changed && visible) {
+    reporting(draw)();
+  }
+}
+
+export function open() {
+  ({ member } = values(form));
   show($('#member'), member !== '' && faint('Looking…'));
+  return draw();
+}
+
+async function draw() {
+  const turn = ++newest;
   if (member === '') {
     return;
   }
@@ -39,6 +58,7 @@ const cards = (member, { gaps, erased, standings, history, stores, destinations 
   card('Stores that name their members', ['Store', 'By'], Object.entries(stores).sort(), (entry) => entry),
   card('Destinations that may have had the data', ['Destination', 'Purposes', 'Now'], destinations,
     ({ name, purposes, allowed }) => [name, pills(purposes), verdict(allowed)]),
+  faint('Whether they had it is unknown. Counts name no member, so these are all that got any data, whatever the id. Flows says what no count shows.'),
   asOfNow(),
 ];
 

@@ -49,11 +49,16 @@ export const pills = (names, tone) => [
 export const fact = (name, value) => [h('dt', {}, name), h('dd', {}, value)];
 
 export function table(headings, items, cells, maxRows = MAX_ROWS) {
-  const rows = items.slice(0, maxRows).map((item) => h('tr', {}, cells(item).map((cell) => h('td', {}, cell))));
-  return [
-    h('table', {}, h('thead', {}, h('tr', {}, headings.map((text) => h('th', {}, text)))), h('tbody', {}, rows)),
-    items.length > maxRows && faint(`${number(items.length - maxRows)} more are not shown.`),
-  ];
+  const body = h('tbody', {});
+  const rest = h('p', { class: 'faint' });
+  const showMore = () => {
+    const shown = body.children.length;
+    body.append(...items.slice(shown, shown + maxRows).map((item) => h('tr', {}, cells(item).map((cell) => h('td', {}, cell)))));
+    const left = items.length - body.children.length;
+    show(rest, left > 0 && [`${number(left)} more are not shown. `, link('Show more', showMore)]).hidden = left === 0;
+  };
+  showMore();
+  return [h('table', {}, h('thead', {}, h('tr', {}, headings.map((text) => h('th', {}, text)))), body), !rest.hidden && rest];
 }
 
 export const values = (form) => Object.fromEntries([...new FormData(form)].map(([name, text]) => [name, text.trim()]));

@@ -10,16 +10,18 @@ export function draw(status) {
   const fenced = status.fenced === status.version;
   const wardens = status.nodes.filter((node) => node.asWarden).map((node) => node.asWarden);
   const all = progress(wardens.filter(canGrant), status.version);
+  const waitsForChoices = fenced && status.fencingChoices;
   const lagging = laggards(status);
   const behind = wardens.reduce((sum, warden) => sum + Number(warden.laggingTotal), 0);
   show($('#fence-view'),
     grantsLeases(status) &&
       h('div', { class: 'card' },
-        h('h2', {}, fenced ? `Version ${status.version} is fenced` : `Version ${status.version} is not fenced yet`),
+        h('h2', {}, headline(status, fenced)),
         status.fencingChoices && notice('A later change of consent, or a revocation, is not fenced yet.'),
-        bar(all),
-        faint(`${number(all.done)} of ${number(all.total)} leases hold it (an enforcer has two).
-          ${fenced ? 'No enforcer can deliver what its rules forbid.' : `Version ${status.fenced} is the newest that is.`}`)),
+        // Leases are counted by version, which says nothing of choices.
+        !waitsForChoices && bar(all),
+        faint(`${number(all.done)} of ${number(all.total)} leases hold version ${status.version} (an enforcer has two).
+          ${fenced ? 'No enforcer can deliver what its rules forbid.' : `Version ${status.fenced} is the newest that is fenced.`}`)),
     lagging.length > 0 &&
       h('div', { class: 'card', id: 'waiting' },
         h('h2', {}, `Waiting for ${lagging[0].holder}${lagging.length > 1 ? ' and others' : ''}`),
@@ -34,7 +36,14 @@ export function draw(status) {
     h('div', { class: 'card' },
       h('h2', {}, 'Control nodes'),
       table(['Node', 'Address', 'Root', 'Cell', 'Clear for', 'Leases', 'Holding the newest', 'Audit'], status.nodes,
-        (node) => nodeRow(node, status.version))));
+        (node) => nodeRow(node, status.version, waitsForChoices))));
+}
+
+function headline({ version, fencingChoices }, fenced) {
+  if (!fenced) {
+    return `Version ${version} is not fenced yet`;
+  }
+  return fencingChoices ? `Waiting to fence choices, under version ${version}` : `Version ${version} is fenced`;
 }
 
 /** Each holder once, enforcers first. A warden that only waits for an enforcer is not to blame. */
@@ -46,7 +55,7 @@ function laggards({ nodes }) {
   return [...new Map([...enforcers, ...wardens].map((lease) => [lease.incarnation, lease])).values()];
 }
 
-function nodeRow(node, version) {
+function nodeRow(node, version, waitsForChoices) {
   // A warden that cannot grant still has enforcers connected to it.
   const grants = canGrant(node.asWarden);
   const leases = progress(grants ? [node.asWarden] : [], version);
@@ -59,7 +68,7 @@ function nodeRow(node, version) {
     node.cell,
     clear && (clear < 0 ? pill('none yet', 'warn') : pill(`version ${clear}`, sound && clear === version ? 'good' : 'warn')),
     node.asWarden && (grants ? number(leases.total) : pill('none', 'bad')),
-    leases.total > 0 && bar(leases),
+    leases.total > 0 && (waitsForChoices ? pill('choices are waiting', 'warn') : bar(leases)),
     node.audit && auditState(node.audit),
   ];
 }

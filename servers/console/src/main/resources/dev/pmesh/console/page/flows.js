@@ -1,12 +1,18 @@
 // The live map of flows, and the same flows as a table.
 
 import { get } from './api.js';
-import { $, asOfNow, blindSpots, faint, h, notice, number, pill, pills, reporting, show, table, values } from './dom.js';
+import { $, asOfNow, blindSpots, faint, h, link, notice, number, pill, pills, reporting, show, table, values } from './dom.js';
 import { graph, nodeName } from './graph.js';
 
 const STALE_MILLIS = 10000;
 
 const form = $('#flows-form');
+// The address has the filter, so that a reload or a bookmark keeps it.
+for (const [name, value] of new URLSearchParams(location.search)) {
+  if (form.elements.namedItem(name)) {
+    form.elements.namedItem(name).value = value;
+  }
+}
 let filter = values(form);
 
 export async function open() {
@@ -29,10 +35,10 @@ export async function open() {
 }
 
 function clear() {
-  ['#flows-totals', '#flows-time', '#flows-gaps', '#map', '#edges'].forEach((part) => show($(part)));
+  ['#flows-totals', '#flows-time', '#flows-gaps', '#map', '#edges', '#unseen'].forEach((part) => show($(part)));
 }
 
-function draw({ nodes, edges, refusals, coverage, hint }) {
+function draw({ nodes, edges, refusals, coverage, unseen, hint }) {
   edges.sort((a, b) => b.blocked - a.blocked || b.observed - a.observed || b.shadowBlocked - a.shadowBlocked || b.allowed - a.allowed);
   const sum = (field) => edges.reduce((total, edge) => total + edge[field], 0);
   show($('#flows-totals'),
@@ -44,7 +50,8 @@ function draw({ nodes, edges, refusals, coverage, hint }) {
     total(coverage.enforcers, 'enforcers'));
   show($('#flows-time'), asOfNow());
   show($('#flows-gaps'), hint && notice(`Is it misspelt? ${hint}.`), blindSpots(coverage));
-  show($('#map'), edges.length > 0 ? graph(nodes, edges, focus) : faint('No such flow was reported in this time.'));
+  show($('#map'), edges.length > 0 ? graph(nodes, edges, pick) : faint('No such flow was reported in this time.'));
+  show($('#unseen'), unseen.map((note) => faint(`Unknown: ${note}`)));
   $('#edges').hidden = edges.length === 0;
   show($('#edges'),
     table(['From', 'To', 'Allowed', 'Blocked', 'In allowed labels', 'In blocked labels'], edges, (edge) => [
@@ -62,10 +69,25 @@ const total = (count, label, tone = '') => h('div', { class: tone }, h('b', {}, 
 
 const refilter = reporting(() => {
   filter = values(form);
+  history.replaceState(null, '', `?${new URLSearchParams(filter)}${location.hash}`);
+  $('#inside').hidden = true;
   // An error must not stand above the answer to another filter.
   clear();
   return open();
 });
+
+function pick(node) {
+  if (!node.folded) {
+    return focus(node.name);
+  }
+  const more = node.folded - node.inside.length;
+  const card = show($('#inside'),
+    h('h2', {}, nodeName(node)),
+    node.inside.map((name) => [link(name, () => focus(name)), ' ']),
+    more > 0 && faint(`Find the other ${number(more)} under Around.`));
+  card.hidden = false;
+  card.scrollIntoView({ block: 'nearest' });
+}
 
 function focus(name) {
   form.elements.focus.value = form.elements.focus.value === name ? '' : name;

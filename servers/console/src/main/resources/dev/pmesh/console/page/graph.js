@@ -12,7 +12,9 @@ const MAX_EDGES = 400;
 
 export const nodeName = (node) => (node.folded ? `+${number(node.folded)} ${node.kind === 'unknown' ? 'other' : node.kind}s` : node.name);
 
-const clip = (text, length) => (text.length > length ? `${text.slice(0, length - 1)}…` : text);
+/** Cuts out the middle, since the names of a series differ at their ends. */
+const clip = (text, length) =>
+  (text.length > length ? `${text.slice(0, Math.floor((length - 1) / 2))}…${text.slice(-Math.ceil((length - 1) / 2))}` : text);
 
 /** The edges come most important first, and only the first few hundred are drawn. */
 export function graph(nodes, edges, onPick) {
@@ -39,7 +41,7 @@ export function graph(nodes, edges, onPick) {
       box(node, points[i], {
         onmouseenter: () => highlight(i),
         onmouseleave: () => highlight(null),
-        onclick: () => node.folded || onPick(node.name),
+        onclick: () => onPick(node),
       })));
 }
 

@@ -89,6 +89,7 @@ async function refreshStatus() {
     const status = await get('status', {}, AbortSignal.timeout(STATUS_LIMIT_MILLIS));
     health.answered(status);
     fence.draw(status);
+    consent.follow(status, current === 'consent');
     observed.name(status.observing);
     liveVersion = health.grantsLeases(status) ? status.version : undefined;
   } catch (error) {
@@ -116,6 +117,14 @@ async function refreshCategories() {
   categoriesFor = version;
 }
 
+async function suggestNames({ target }) {
+  const part = target.value.trim();
+  const { names } = part === '' ? { names: [] } : await get('policy/names', { part });
+  if (part === target.value.trim()) {
+    show($('#names'), names.map((name) => h('option', { value: name })));
+  }
+}
+
 /** The next round starts only when the last has ended, so a slow node is never piled upon. */
 async function poll(millis, wanted, action) {
   for (;;) {
@@ -131,6 +140,10 @@ $('#sign-out').addEventListener('click', reporting(async () => {
   await signOut();
   leave();
 }));
+for (const field of document.querySelectorAll('[list=names]')) {
+  // These are only suggestions, so a failure shows nothing.
+  field.addEventListener('input', (event) => suggestNames(event).catch(() => {}));
+}
 addEventListener('pagehide', () => policy.draft() && remember());
 addEventListener('hashchange', reporting(route));
 display('sign-in');

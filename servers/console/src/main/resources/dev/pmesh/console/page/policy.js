@@ -97,28 +97,30 @@ async function past(version) {
 
 async function preview() {
   const turn = ++newestDiff;
+  const since = form.elements.since.value.trim() || '1h';
   previewed = true;
   show($('#diff'), faint('No preview yet.'));
-  const { replaces, diff, replay, copies } = await post('policy/diff', { yaml: editor.value });
+  const { replaces, diff, replay, copies } = await post('policy/diff', { yaml: editor.value }, { since });
   if (turn !== newestDiff) {
     return;
   }
   show($('#diff'),
     h('h2', {}, `The candidate, against version ${replaces}`),
-    replay ? traffic(replay) : notice('The audit did not answer, so recent traffic was not replayed.'),
+    replay ? traffic(replay, since) : notice('The audit did not answer, so recent traffic was not replayed.'),
     copies ? earlier(copies) : notice('The roots did not say which stores may hold earlier copies.'),
     changes(diff));
 }
 
 const part = (title, headings, items, cells) => items.length > 0 && [h('h3', {}, title), table(headings, items, cells)];
 
-function traffic({ transfers, broken, opened, relabelled, downstream, unjudged, coverage }) {
+function traffic({ transfers, broken, opened, relabelled, downstream, unjudged, coverage }, since) {
   const headings = ['From', 'To', 'Transfers', 'Rule'];
   const cells = ({ flow, reason }) => [flow.source, flow.destination, number(flow.count), reason];
   const count = broken.reduce((sum, { flow }) => sum + flow.count, 0);
   return [
-    h('p', { class: `notice ${count > 0 || downstream.length > 0 ? 'bad' : 'good'}` },
-      `It would block ${number(count)} more of the ${number(transfers)} transfers of the last 15 minutes.`,
+    h('p', { class: `notice ${count > 0 || downstream.length > 0 ? 'bad' : transfers > 0 ? 'good' : 'warn'}` },
+      `It would block ${number(count)} more of the ${number(transfers)} transfers ${/^\d+[smhd]$/.test(since) ? 'of the last' : 'since'} ${since}.`,
+      transfers === 0 && ' With none to try it on, that says nothing. Choose a longer time.',
       downstream.length > 0 && ' Stricter labels may stop others further on.'),
     unjudged.map((gap) => h('p', { class: 'notice' }, gap)),
     blindSpots(coverage),
@@ -166,7 +168,7 @@ function changes({ gained, lost, edits, approvals }) {
 }
 
 form.addEventListener('submit', reporting(preview));
-editor.addEventListener('input', dropPreview);
+form.addEventListener('input', dropPreview);
 editor.addEventListener('input', () => ($('#problem').hidden = true));
 editor.addEventListener('input', numberLines);
 editor.addEventListener('scroll', followEditor);

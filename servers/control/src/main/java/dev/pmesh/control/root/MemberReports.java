@@ -1,8 +1,5 @@
 package dev.pmesh.control.root;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.graph.Traverser;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.Completeness;
@@ -12,11 +9,10 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Destination;
-import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.admin.KnownCells;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.MemberQuery;
@@ -103,25 +99,16 @@ record MemberReports(Consensus consensus, Credentials credentials) {
                     .setAuditId(step.getValue().id().toString()));
   }
 
-  /** Counts name no member, so this follows all that has left the stores which may hold hers. */
+  /**
+   * Counts name no member, and any service can hold hers, from a request or a store that is not
+   * under {@code subjects}. So this is each destination that has had anything.
+   */
   private static void addDestinations(
       MemberReport.Builder report, FlowReport counts, Policy policy, long member) {
-    SetMultimap<String, String> onward = HashMultimap.create();
-    counts.total().flows().stream()
-        .filter(flow -> flow.outcome().tookPlace())
-        .forEach(flow -> onward.put(Qualifier.bare(flow.source()), flow.destination()));
-    List<String> next =
-        onward.keySet().stream()
-            .filter(
-                from ->
-                    report.getStoresMap().keySet().stream()
-                        .anyMatch(store -> Names.standsFor(Qualifier.bare(store), from)))
-            .flatMap(from -> onward.get(from).stream())
-            .toList();
     Set<String> reached = new TreeSet<>();
-    Traverser.<String>forGraph(name -> onward.get(Qualifier.bare(name)))
-        .breadthFirst(next)
-        .forEach(reached::add);
+    counts.total().flows().stream()
+        .filter(flow -> flow.outcome().tookPlace() && flow.outcome() != Outcome.DECLASSIFIED)
+        .forEach(flow -> reached.add(flow.destination()));
     for (String name : reached) {
       Destination to = policy.destination(name);
       report

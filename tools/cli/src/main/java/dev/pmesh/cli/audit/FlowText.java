@@ -28,6 +28,7 @@ public final class FlowText {
       lines.add("Refused for now, of any category: " + new TreeMap<>(view.refusals()));
     }
     lines.add(coverage(view.coverage()));
+    view.unseen().notes().forEach(note -> lines.add("UNKNOWN: " + Output.printable(note)));
     return String.join("\n", lines);
   }
 
@@ -120,7 +121,7 @@ public final class FlowText {
         "Counted by "
             + coverage.enforcers()
             + " enforcers"
-            + (lines.isEmpty() ? ", with no gap" + until + "." : "."));
+            + (lines.isEmpty() ? ", whose counts are complete" + until + "." : "."));
     return String.join("\n", lines);
   }
 }

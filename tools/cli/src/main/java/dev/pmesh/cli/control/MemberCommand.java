@@ -95,6 +95,9 @@ public final class MemberCommand extends AdminCommand {
                   : ", for " + String.join(", ", to.getPurposesList()))
               + (to.getAllowed() ? "" : " (closed now)"));
     }
+    lines.add(
+        "Whether they had it is unknown. Counts name no member, so these are all that got any data,"
+            + " whatever the id. 'pmesh audit flows' says what no count shows.");
     return lines;
   }
 }

@@ -121,7 +121,7 @@ class PrivacyStoryTest {
             assertThat(pmesh(0, "audit", "flows", "religion"))
                 .containsPattern("gateway +safety-review +allowed +1 ")
                 .containsPattern("gateway +safety-review +blocked +1 ")
-                .contains("with no gap")
+                .contains("whose counts are complete", "UNKNOWN: where it went from safety-review")
                 .doesNotContain("ads-feed"));
 
     pmesh(1, "policy", "rollback", "1");
