@@ -276,7 +276,7 @@ public final class Enrolment {
 
   /**
    * Brings a database that an earlier release enrolled up to date, as {@link #enrol} also does. The
-   * guards of that release are then turned away.
+   * guards of formats before 6 are then turned away.
    *
    * @return whether it was out of date
    */

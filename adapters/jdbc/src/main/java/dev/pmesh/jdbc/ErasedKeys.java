@@ -31,6 +31,16 @@ final class ErasedKeys {
       WHERE datname = current_database() AND relation = ?::regclass
         AND mode = ANY (?::text[])""";
 
+  /** The catalog does not show a table that another transaction is making. */
+  private static final String COPIERS =
+      """
+      WITH held AS (SELECT virtualtransaction, relation, mode FROM pg_locks JOIN pg_database d ON d.oid = database
+        WHERE datname = current_database() AND locktype = 'relation')
+      SELECT virtualtransaction FROM held WHERE relation IN (SELECT unnest(?::int8[]::oid[]))
+      INTERSECT SELECT virtualtransaction FROM held
+      WHERE mode = 'AccessExclusiveLock' AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation)
+        OR mode = 'RowExclusiveLock' AND relation IN (SELECT rel::oid FROM pmesh.tables EXCEPT SELECT unnest(?::int8[]::oid[]))""";
+
   private static final String REMOVE =
       """
       WITH done AS (
@@ -91,12 +101,31 @@ final class ErasedKeys {
     return inUse;
   }
 
+  /**
+   * Waits for the transactions that may be copying rows from before an erasure out of some tables,
+   * into a new table or one that is not listed. False if some go on.
+   */
+  static boolean awaitCopies(Connection operator, Collection<Table> from, Collection<Table> listed)
+      throws SQLException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    return allEnd(() -> Queries.run(operator, COPIERS, oids(from), oids(listed)), deadline);
+  }
+
+  private static long[] oids(Collection<Table> tables) {
+    return tables.stream().mapToLong(Table::oid).toArray();
+  }
+
   private static boolean usersEnd(Connection operator, String table, String modes, long deadline)
       throws SQLException {
-    Set<String> earlier = new HashSet<>(Queries.run(operator, USERS, table, modes));
+    return allEnd(() -> Queries.run(operator, USERS, table, modes), deadline);
+  }
+
+  private static boolean allEnd(Queries.Work<List<String>> transactions, long deadline)
+      throws SQLException {
+    Set<String> earlier = new HashSet<>(transactions.run());
     while (!earlier.isEmpty() && System.nanoTime() - deadline < 0) {
       Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
-      earlier.retainAll(Queries.run(operator, USERS, table, modes));
+      earlier.retainAll(transactions.run());
     }
     return earlier.isEmpty();
   }

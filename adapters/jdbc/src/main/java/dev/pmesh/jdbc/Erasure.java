@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.spi.Registry;
@@ -8,7 +9,9 @@ import dev.pmesh.jdbc.internal.guard.Tombstones;
 import dev.pmesh.jdbc.internal.guard.Whose;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Control;
+import dev.pmesh.jdbc.internal.store.Copies;
 import dev.pmesh.jdbc.internal.store.Effects;
+import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.RestoreToken;
@@ -50,12 +53,15 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds and removes members' rows in the tables that a policy lists under {@code subjects}. It
- * leaves no tombstones, and removes those of their keys, which then read as absent. That is a
- * declassification, and its record is durable before the commit.
+ * Finds and removes members' rows in the tables that a policy lists under {@code subjects}, and in
+ * the copies that guards have made of those. It leaves no tombstones, and removes those of their
+ * keys, which then read as absent. That is a declassification, and its record is durable before the
+ * commit.
  */
 public final class Erasure {
   /** A trigger may copy what is deleted to another table, whose own triggers may do so again. */
@@ -85,8 +91,13 @@ public final class Erasure {
   private final Policy policy;
   private final @Nullable Registry registry;
   private final Schema schema;
-  private final Map<Table, Whose> tables;
-  private final List<String> unsearched;
+  private final ListedTables listed;
+
+  /** The listed tables, and then their copies. */
+  private final Map<Table, Whose> tables = new LinkedHashMap<>();
+
+  /** A sentence for each table that may have a member's data in other rows than hers. */
+  private final List<String> gaps = new ArrayList<>();
 
   /** Some rows may be left. All the others are erased, and that is committed. */
   public static final class IncompleteException extends SQLException {
@@ -105,8 +116,8 @@ public final class Erasure {
     }
   }
 
-  /** The rows that went, and why each table that still has some does. */
-  private record Outcome(Map<String, Long> erased, Map<Table, String> left) {}
+  /** The rows that went, why each table that still has some does, and other doubts. */
+  private record Outcome(Map<String, Long> erased, Map<Table, String> left, List<String> others) {}
 
   /**
    * Finds those tables.
@@ -128,12 +139,33 @@ public final class Erasure {
     this.policy = policy;
     Access access = Access.on(operator);
     this.schema = new Schema(Installation.read(access));
-    ListedTables listed = ListedTables.find(access, schema, policy);
-    this.tables = listed.tables();
-    this.unsearched = listed.problems();
+    this.listed = ListedTables.find(access, schema, policy);
+    findCopies();
   }
 
-  /** The databases in which enrolment has met a table that a policy lists so. */
+  private void findCopies() throws SQLException {
+    tables.clear();
+    gaps.clear();
+    tables.putAll(listed.tables());
+    if (CopiedTables.knowsMembers(policy)) {
+      Access access = Access.on(operator);
+      // Tables may have been dropped, and made anew, since the last look.
+      CopiedTables copies = new CopiedTables(access, new Schema(Installation.read(access)), policy);
+      Set<Long> known = tables.keySet().stream().map(Table::oid).collect(Collectors.toSet());
+      tables.putAll(Maps.filterKeys(copies.searchable(), table -> !known.contains(table.oid())));
+      for (Map.Entry<Table, String> gap : copies.gaps().entrySet()) {
+        String anyRow = "SELECT 1 FROM " + gap.getKey().relation().sqlName() + " LIMIT 1";
+        if (!asOperator(Set.of(gap.getKey()), () -> Queries.run(operator, anyRow)).isEmpty()) {
+          gaps.add(gap.getValue());
+        }
+      }
+    }
+  }
+
+  /**
+   * The databases in which enrolment has met a table that a policy lists so, or one that it does
+   * not list and that has had a category.
+   */
   public static Set<Qualifier> databases(Registry registry, Policy policy) {
     var known =
         new Inventory(
@@ -143,11 +175,34 @@ public final class Erasure {
       if (stock.where().kind() == Kind.TABLE
           && stock.stores().keySet().stream()
               .anyMatch(
-                  name -> !Whose.named(policy, stock.where().name(name)).equals(Consent.NONE))) {
+                  name ->
+                      !Whose.named(policy, stock.where().name(name)).equals(Consent.NONE)
+                          || (isUnlisted(policy, stock.where(), name)
+                              && hasSourcedCategory(policy, stock, name)))) {
         databases.add(stock.where());
       }
     }
+    HighWater.labelledTables(registry)
+        .forEach(
+            (database, name) -> {
+              if (isUnlisted(policy, Qualifier.database(database), name)) {
+                databases.add(Qualifier.database(database));
+              }
+            });
     return databases;
+  }
+
+  private static boolean isUnlisted(Policy policy, Qualifier database, String table) {
+    return CopiedTables.knowsMembers(policy)
+        && policy.rules().subjectOf(database.name(table)).isEmpty();
+  }
+
+  private static boolean hasSourcedCategory(Policy policy, Stock stock, String table) {
+    return Stream.concat(
+            Stream.of(table),
+            stock.stores().getOrDefault(table, Set.of()).stream().map(it -> table + "." + it))
+        .flatMap(name -> policy.source(stock.where(), name).stream())
+        .anyMatch(label -> !label.withoutSubjects().equals(Label.PUBLIC));
   }
 
   public Qualifier database() {
@@ -155,11 +210,12 @@ public final class Erasure {
   }
 
   /**
-   * One sentence for each listed table that cannot be searched, as it is not enrolled or lacks the
-   * column.
+   * One sentence for each table that may have members' data and cannot be searched in full: a
+   * listed one that is not enrolled or lacks the column, or another with rows that no column
+   * accounts for.
    */
   public List<String> unsearched() {
-    return List.copyOf(unsearched);
+    return Stream.concat(listed.problems().stream(), gaps.stream()).toList();
   }
 
   /** The number of a member's rows in each table that has any. */
@@ -190,8 +246,8 @@ public final class Erasure {
   public Map<String, Long> erase(String member, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     list(new long[] {Members.refusalKey(member)}, new String[0]);
-    List<String> written = ErasedKeys.awaitWriters(operator, tables.keySet());
-    Outcome outcome = erase(asOperator(() -> spellings(member, true)), who, audit);
+    List<String> written = ErasedKeys.awaitWriters(operator, listed.tables().keySet());
+    Outcome outcome = eraseWithLateCopies(asOperator(() -> spellings(member, true)), who, audit);
     tables.keySet().stream()
         .filter(table -> written.contains(table.name()))
         .forEach(
@@ -209,12 +265,38 @@ public final class Erasure {
     }
   }
 
+  /** A copy that began before the rows went may end afterwards, and be copied in its turn. */
+  private Outcome eraseWithLateCopies(Set<String> ids, String who, Consumer<AuditEvent> audit)
+      throws SQLException {
+    Outcome all = erase(ids, who, audit);
+    for (int round = 0; round < ROUNDS; round++) {
+      if (!ErasedKeys.awaitCopies(operator, tables.keySet(), listed.tables().keySet())) {
+        break;
+      }
+      findCopies();
+      Set<String> failed = all.left.keySet().stream().map(Table::name).collect(Collectors.toSet());
+      Set<Table> copies = Sets.difference(tables.keySet(), listed.tables().keySet());
+      Set<Table> late = asOperator(copies, () -> count(copies, ids)).keySet();
+      if (late.stream().map(Table::name).allMatch(failed::contains)) {
+        Copies.prune(Access.on(operator));
+        return all;
+      }
+      Outcome more = erase(ids, who, audit);
+      more.erased.forEach((table, rows) -> all.erased.merge(table, rows, Long::sum));
+      all.left.clear();
+      all.left.putAll(more.left);
+    }
+    all.others.add("a transaction is still copying members' rows: run the command again");
+    return all;
+  }
+
   private Map<String, Long> finish(Outcome outcome, boolean mayBeNew) throws SQLException {
     if (registry != null && (mayBeNew || !outcome.erased.isEmpty())) {
       new RestoreToken(new Control(registry, () -> policy), schema.database())
           .cover(Access.on(operator));
     }
-    List<String> problems = new ArrayList<>(unsearched);
+    List<String> problems = new ArrayList<>(unsearched());
+    problems.addAll(outcome.others);
     outcome.left.forEach((table, why) -> problems.add(table.name() + " still has some: " + why));
     for (String table : ErasedKeys.remove(operator)) {
       problems.add(
@@ -229,7 +311,7 @@ public final class Erasure {
 
   /** Whether a table may lack earlier erasures, so that {@link #repeat} is due. */
   public boolean isBehind() throws SQLException {
-    return !Queries.run(operator, BEHIND, tableIds(), columns()).isEmpty();
+    return !Queries.run(operator, BEHIND, ids(listed.tables()), columns()).isEmpty();
   }
 
   /**
@@ -248,26 +330,27 @@ public final class Erasure {
     list(policy.choices().erased().toArray(), columns());
     return Sweeps.run(
         Access.on(operator),
-        () -> erase(erasedIds(), who, audit),
-        outcome -> Sets.difference(tables.keySet(), outcome.left.keySet()));
+        () -> eraseWithLateCopies(erasedIds(), who, audit),
+        outcome -> Sets.difference(listed.tables().keySet(), outcome.left.keySet()));
   }
 
   /** Tells the database whose rows must not come back past the guard. */
   private void list(long[] keys, String[] columns) throws SQLException {
     Locks.briefly(
-        operator, () -> Queries.run(operator, LIST, keys, policy.edition(), tableIds(), columns));
-    for (int id : tableIds()) {
+        operator,
+        () -> Queries.run(operator, LIST, keys, policy.edition(), ids(listed.tables()), columns));
+    for (int id : ids(listed.tables())) {
       Locks.briefly(
           operator, "SELECT pmesh.await_inserts(" + id + ", " + (columns.length > 0) + ")");
     }
   }
 
-  private int[] tableIds() {
-    return tables.keySet().stream().mapToInt(Table::id).toArray();
+  private static int[] ids(Map<Table, Whose> some) {
+    return some.keySet().stream().mapToInt(Table::id).toArray();
   }
 
   private String[] columns() {
-    return tables.values().stream().map(Whose::column).toArray(String[]::new);
+    return listed.tables().values().stream().map(Whose::column).toArray(String[]::new);
   }
 
   private Set<String> erasedIds() throws SQLException {
@@ -309,8 +392,8 @@ public final class Erasure {
     return asOperator(
         () -> {
           Queries.run(
-              operator, "SELECT set_config('pmesh.erasing', ?::int[]::text, true)", tableIds());
-          Outcome outcome = new Outcome(new TreeMap<>(), new LinkedHashMap<>());
+              operator, "SELECT set_config('pmesh.erasing', ?::int[]::text, true)", ids(tables));
+          Outcome outcome = new Outcome(new TreeMap<>(), new LinkedHashMap<>(), new ArrayList<>());
           Map<Table, Long> counts = count(ids);
           for (int round = 0; round < ROUNDS; round++) {
             for (Table table : round == 0 ? tables.keySet() : counts.keySet()) {
@@ -393,8 +476,12 @@ public final class Erasure {
   }
 
   private Map<Table, Long> count(Set<String> ids) throws SQLException {
+    return count(tables.keySet(), ids);
+  }
+
+  private Map<Table, Long> count(Set<Table> some, Set<String> ids) throws SQLException {
     Map<Table, Long> counts = new LinkedHashMap<>();
-    for (Table table : tables.keySet()) {
+    for (Table table : some) {
       String query = "SELECT count(*)" + rowsOf(table) + " HAVING count(*) > 0";
       for (String rows : Queries.run(operator, query, fitting(table, ids))) {
         counts.put(table, Long.valueOf(rows));

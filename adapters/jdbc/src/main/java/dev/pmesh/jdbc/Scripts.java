@@ -40,6 +40,7 @@ final class Scripts {
           "migrations.sql",
           "restores.sql",
           "restored.sql",
+          "copies.sql",
           "earlier-releases.sql",
           "grants.sql");
 
@@ -59,6 +60,11 @@ final class Scripts {
   /** All of the schema keeps one owner, whoever brings it up to date. */
   private static final String BECOME_OWNER =
       "SELECT set_config('role', pg_get_userbyid(nspowner), true) FROM pg_namespace WHERE nspname = 'pmesh'";
+
+  /** What {@code grants.sql} does for them, without its lock on the tombstones. */
+  private static final String SHARE_COPIES =
+      "REVOKE ALL ON FUNCTION pmesh.note_copy FROM PUBLIC;"
+          + " SELECT pmesh.let_in(name) FROM pmesh.admitted JOIN pg_roles ON rolname = name";
 
   private static final String EARLIER = "SELECT 1 WHERE to_regclass('pmesh.installation') IS NULL";
 
@@ -104,7 +110,7 @@ final class Scripts {
     for (String owner : access.run(FOREIGN_OWNER)) {
       throw new SQLException(owner + " enrolled this database: connect as that role", "42501");
     }
-    boolean migrating = Installation.awaitsMigration(access);
+    boolean migrating = Installation.hasEarlierVersion(access);
     if (access.run(FINISHED).isEmpty()) {
       throw new SQLException(
           "the schema pmesh is from a restore that has not ended: wait for it, or run DROP SCHEMA pmesh CASCADE and restore again",
@@ -121,6 +127,14 @@ final class Scripts {
             run(operator, earlier ? List.of("earlier-formats.sql") : List.of());
             run(operator, FORMAT);
             return Queries.run(operator, "SELECT pmesh.new_epoch()");
+          });
+    } else if (Installation.lacksCopies(access)) {
+      Locks.briefly(
+          operator,
+          () -> {
+            Queries.run(operator, "SET LOCAL pmesh.busy = on;" + BECOME_OWNER);
+            run(operator, List.of("copies.sql"));
+            return Queries.run(operator, SHARE_COPIES);
           });
     }
     run(operator, List.of("events.sql"));

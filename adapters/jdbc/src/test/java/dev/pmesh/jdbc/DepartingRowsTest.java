@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("postgres18")
 class DepartingRowsTest extends OnOwnDatabase {
   private static final String POLICY =
-      "consent: {product: opt_out}\nsubjects: {notes: id}\n"
+      "consent: {product: opt_out}\nsubjects: {members: none, notes: id}\n"
           + Site.POLICY
           + "  notes: []\n  t_posts: []\n";
 

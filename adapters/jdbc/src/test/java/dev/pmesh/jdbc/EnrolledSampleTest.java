@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
  * tombstone. In format 2 one of a member's likes has a tombstone with religion. The sample of
  * release 0.2 also has a renamed column, an operator's copy of that, and a view. So have those of
- * formats 3 to 5, but for the copy.
+ * formats 3 to 5, but for the copy. That of format 6 has a note with religion, and a guard's copy
+ * of the faiths.
  */
 class EnrolledSampleTest extends OnDatabase {
   private static final String OBJECTS =
@@ -183,6 +184,39 @@ class EnrolledSampleTest extends OnDatabase {
     }
     assertFails("42501", () -> Site.run(operator, "UPDATE members SET name = ''"));
     assertThat(Site.run(operator, OBJECTS))
+        .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
+  }
+
+  @Test
+  void formatSixIsMigratedBesideItsGuardsAndItsCopiesAreNotOverlooked() throws Exception {
+    restore("6");
+    site.mesh.apply(
+        "consent: {ads: opt_out}\nsubjects: {members: id, notes: none}\n" + Site.POLICY);
+    assertThatThrownBy(() -> ask("ads", "SELECT name FROM members"))
+        .hasMessageContaining("earlier format");
+    try (Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
+      Site.run(old, "SET ROLE pmesh_guard");
+      String stamped =
+          "SELECT name FROM members WHERE id = 1 AND pmesh.at('%s') IS NULL"
+              .formatted(Site.run(old, "SELECT pmesh.at(NULL)").get(0));
+      old.setAutoCommit(false);
+      assertThat(Site.run(old, stamped)).containsExactly("Ann");
+      assertThat(Enrolment.migrate(operator)).isTrue();
+      old.setAutoCommit(true);
+      assertThat(Site.run(old, "SELECT version FROM pmesh.installation")).containsExactly("6");
+      assertThat(Site.run(old, stamped)).containsExactly("Ann");
+    }
+    migrate();
+    assertThat(Enrolment.migrate(operator)).isFalse();
+    assertThat(ask("matcher", "SELECT body FROM notes WHERE id = 2").rows())
+        .containsExactly("prayer");
+    assertBlocked(() -> ask("ads", "SELECT body FROM notes WHERE id = 2"));
+    assertThat(new Erasure(operator, site.mesh.policy()).unsearched())
+        .singleElement()
+        .asString()
+        .startsWith("t_copy ");
+    assertThat(Site.run(operator, OBJECTS))
+        .filteredOn(object -> !object.startsWith("t_"))
         .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
   }
 

@@ -34,6 +34,8 @@ class IndirectCopiesTest extends OnDatabase {
         INSERT INTO t_posts VALUES (10, 1, 2, 'Ann'), (20, 2, 1, 'Bo');
         INSERT INTO notes (id, body) VALUES (3, 'Cy')""");
     site.mesh.apply(POLICY);
+    // Marked rows pass until anybody withdraws.
+    site.mesh.withdraw(99, "ads");
   }
 
   private void trigger(String when, String body) throws SQLException {

@@ -60,6 +60,7 @@ class MembersOpenBugsTest extends OnDatabase {
   @Test
   void aMarkedRowPassesWhileAllItsMembersConsent() throws SQLException {
     site.write("INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1");
+    site.mesh.withdraw(99, "ads");
     var read = site.ask("ads", "SELECT body FROM notes").rows();
     ExpectedFailure.of("marked-rows-stay-closed", () -> assertThat(read).contains("Ann"));
   }
@@ -70,6 +71,7 @@ class MembersOpenBugsTest extends OnDatabase {
     site.write("INSERT INTO notes (id, body) VALUES (3, 'Cyril')");
     site.write(
         "MERGE INTO members m USING notes n ON n.id = m.id WHEN MATCHED THEN UPDATE SET name = n.body");
+    site.mesh.withdraw(99, "ads");
     var read = site.ask("ads", "SELECT name FROM members").rows();
     ExpectedFailure.of("one-marked-row-spreads", () -> assertThat(read).contains("Cyril"));
   }

@@ -171,6 +171,7 @@ class OldClientsTest extends OnOwnDatabase {
     enrol();
     site.write("INSERT INTO notes (id, body) SELECT 2, name FROM members WHERE id = 1");
     unguarded("INSERT INTO notes VALUES (3, 'his own')");
+    site.mesh.withdraw(1, "ads");
 
     assertThat(site.ask("ads", "SELECT body FROM notes").rows()).containsExactly("his own");
   }

@@ -39,6 +39,8 @@ class StrangersRowsTest extends OnDatabase {
         INSERT INTO t_photos VALUES (10, 1, 'a'), (20, 2, 'b'), (30, 3, 'c');
         CREATE TABLE t_staged (id bigint PRIMARY KEY, body text)""");
     site.mesh.apply(POLICY);
+    // Marked rows pass until anybody withdraws.
+    site.mesh.withdraw(99, "ads");
   }
 
   /**
@@ -257,10 +259,14 @@ class StrangersRowsTest extends OnDatabase {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"id | 2", "3 - id AS id | 0"})
-  void aNewTableKeepsWhoseDataItCopies(String member, int rows) throws SQLException {
+      value = {"id | true", "3 - id AS id | false"})
+  void aNewTableKeepsWhoseDataItCopies(String member, boolean own) throws SQLException {
     request("job", "CREATE TABLE t_copy AS SELECT " + member + ", name FROM members WHERE id < 3");
-    assertThat(forAds("SELECT name FROM t_copy")).hasSize(rows);
+    if (own) {
+      assertThat(forAds("SELECT name FROM t_copy")).hasSize(2);
+    } else {
+      assertBlocked("ads", "SELECT name FROM t_copy");
+    }
   }
 
   @Test

@@ -58,6 +58,15 @@ public record Scan(
   public record Tie(String column, int scan, String leader) {
     /** In place of a scan: the new row that is made of this one, by INSERT or CREATE TABLE AS. */
     public static final int WRITTEN = -1;
+
+    /**
+     * The same, also through subqueries and set operations. Other rows of the scan may have a say
+     * in the new row, as through a rank, but give it no value.
+     */
+    public static final int COPIED = -2;
+
+    /** As {@link #COPIED}, but they may give it values too. */
+    public static final int MIXED = -3;
   }
 
   public enum Clause {

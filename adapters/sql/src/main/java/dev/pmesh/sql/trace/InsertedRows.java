@@ -85,6 +85,7 @@ record InsertedRows(
     }
     List<String> columns =
         given.subList(0, width).stream().map(c -> target.column(c).name()).toList();
+    queries.trace.columns.write(columns);
     boolean givesKey = givesKey(target.table(), columns);
     if (listed) {
       template.replace(new Span(target.end(), listEnd), "");

@@ -204,11 +204,12 @@ final class KeyRanges {
     untied = true;
   }
 
-  ListMultimap<TableUse, Scan.Tie> ties() {
+  ListMultimap<TableUse, Scan.Tie> ties(ListMultimap<TableUse, Scan.Tie> lineage) {
     if (untied) {
       return ImmutableListMultimap.of();
     }
     ListMultimap<TableUse, Scan.Tie> ties = ArrayListMultimap.create(copies);
+    ties.putAll(lineage);
     follows.forEach(
         (leader, own) ->
             ties.put(

@@ -31,6 +31,12 @@ final class Lineage {
   private final Map<Omissions.Feed, Select> unused = new HashMap<>();
   private final Map<Omissions.Feed, Input> firstUses = new HashMap<>();
 
+  private final ColumnLineage columns;
+
+  Lineage(ColumnLineage columns) {
+    this.columns = columns;
+  }
+
   private record Inner(Select select, Outline outline, int name) {}
 
   /** A scan, and a token of the FROM clause that has its rows. */
@@ -55,6 +61,7 @@ final class Lineage {
    * @param name the token that names a view
    */
   Input note(Input item, SqlNode query, Queries binder, int name) {
+    columns.derive(item);
     if (isUngrouped(query)) {
       note(item, new Inner(Objects.requireNonNull(binder.lastSelect), binder.outline, name));
     }
@@ -70,6 +77,7 @@ final class Lineage {
 
   /** Call once a query of WITH has been bound. */
   void define(Omissions.Feed common, SqlNode query, Queries binder) {
+    columns.define(common);
     if (isUngrouped(query) && !firstUses.containsKey(common)) {
       unused.put(common, Objects.requireNonNull(binder.lastSelect));
     }
@@ -77,6 +85,7 @@ final class Lineage {
 
   /** Call for each use of that. With two, the column's name would be ambiguous. */
   Input use(Omissions.Feed common, Input item, Outline outline, int name) {
+    columns.use(common, item);
     Input first = firstUses.putIfAbsent(common, item);
     Select query = unused.remove(common);
     if (first != null) {

@@ -65,6 +65,7 @@ final class Queries {
       Select binder = new Select(this, scope);
       List<String> columns = binder.bind(select, order);
       lastSelect = binder;
+      trace.columns.select(binder, columns.size());
       return columns;
     }
     List<String> columns =
@@ -75,7 +76,9 @@ final class Queries {
         };
     // The name under which PostgreSQL knows, and prints, the rows of VALUES.
     Scope rows = scope.with(new Namespace().add(Input.derived("*VALUES*", columns)));
+    List<Set<Field.Origin>> origins = trace.columns.last();
     order.forEach(item -> new Select(this, rows).orderItem(item, columns));
+    trace.columns.resume(origins);
     return columns;
   }
 
@@ -118,10 +121,12 @@ final class Queries {
     boolean subtracted = false;
     for (SqlCall operation : operations) {
       int start = trace.omissions.next();
+      List<Set<Field.Origin>> earlier = trace.columns.last();
       if (bind(operation.operand(1), scope).size() != columns.size()) {
         throw UntraceableException.syntax(
             "each arm of a set operation must have the same number of columns");
       }
+      trace.columns.combine(earlier);
       // An INTERSECT that follows belongs to what is subtracted.
       subtracted |= operation.getKind() == SqlKind.EXCEPT;
       if (subtracted) {
@@ -139,6 +144,7 @@ final class Queries {
       }
     }
     int width = values.<SqlCall>operand(0).operandCount();
+    trace.columns.values(width);
     return IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList();
   }
 

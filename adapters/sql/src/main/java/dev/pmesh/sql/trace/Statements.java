@@ -202,6 +202,7 @@ public final class Statements {
     printed = new Span(as + 1, tokens.is(end - 2, "with", "data") ? end - 2 : end);
     boolean plain = query(printed);
     List<String> columns = Queries.renamed(outputs, as > at ? tokens.names(at) : List.of());
+    trace.columns.write(columns);
     if (plain) {
       trace.ranges.copy(Objects.requireNonNull(queries.lastSelect), columns, tokens);
     }
@@ -315,7 +316,7 @@ public final class Statements {
       template.shareParameters();
     }
     List<Scan> scans = new ArrayList<>();
-    ListMultimap<TableUse, Scan.Tie> ties = trace.ranges.ties();
+    ListMultimap<TableUse, Scan.Tie> ties = trace.ranges.ties(trace.columns.ties());
     Set<Omissions.Feed> whole = trace.omissions.settle();
     for (TableUse use : trace.uses) {
       boolean omissible =

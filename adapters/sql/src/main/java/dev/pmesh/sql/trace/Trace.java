@@ -25,7 +25,8 @@ final class Trace {
   final Set<Relation> views = new LinkedHashSet<>();
   final List<Change> changes = new ArrayList<>();
   final KeyRanges ranges = new KeyRanges();
-  final Lineage lineage = new Lineage();
+  final ColumnLineage columns = new ColumnLineage();
+  final Lineage lineage = new Lineage(columns);
   final Groups groups = new Groups();
   final Omissions omissions = new Omissions();
 
@@ -57,6 +58,7 @@ final class Trace {
     }
     Outline outline = new Outline(new Template(new Tokens(text)), pure);
     outlines.add(outline);
+    columns.read(outline.template().tokens());
     Set<String> likely = new HashSet<>();
     for (int i = 1; i < text.size() && likely.size() < Limits.INPUTS; i++) {
       if (text.get(i).isName() && (text.get(i - 1).is("join") || text.get(i - 1).is("from"))) {

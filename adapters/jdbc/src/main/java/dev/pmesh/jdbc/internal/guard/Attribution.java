@@ -103,6 +103,21 @@ record Attribution(
         && write.write().onConflict() != Write.OnConflict.DO_UPDATE;
   }
 
+  Attribution withMembers(Map<Table, Subjects> changed) {
+    return new Attribution(replaced(known, changed), unnamed, others, echo);
+  }
+
+  Attribution withUnnamed(Map<Table, Subjects> changed) {
+    return new Attribution(known, replaced(unnamed, changed), others, echo);
+  }
+
+  private static Map<Table, Subjects> replaced(
+      Map<Table, Subjects> all, Map<Table, Subjects> changed) {
+    Map<Table, Subjects> both = new HashMap<>(all);
+    both.putAll(changed);
+    return both;
+  }
+
   Subjects of(Table table) {
     return known.getOrDefault(table, others);
   }

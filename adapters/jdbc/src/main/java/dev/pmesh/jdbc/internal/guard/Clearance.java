@@ -108,6 +108,11 @@ final class Clearance {
     deliver();
   }
 
+  /** The labels that the inputs' rows have in the database. */
+  RowLabels stored() {
+    return rows;
+  }
+
   /** The label of one input, or after the last one that of the views. Check first. */
   Label part(int input) {
     return labels[input];

@@ -19,6 +19,10 @@ record Execution(Session session, Plans plans, boolean permittedRowsOnly) {
     }
     session.requirePrimary();
     session.transaction().conflicts().expect(session.runner(), plans, plan, parameters);
+    return CopyRecords.around(session, plan, () -> writeWithEffects(plan, parameters));
+  }
+
+  private Outcome writeWithEffects(Plan plan, Parameters parameters) throws SQLException {
     Ripples ripples = plan.ripples();
     if (ripples == null) {
       return write(plan, parameters);

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -21,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a statement under a policy that asks for consent. For a reader that needs it, the rows of
@@ -105,8 +108,72 @@ final class Screening {
 
   private Outcome runChecked(Execution execution) throws SQLException {
     sort(execution.permittedRowsOnly());
+    if (!screen.isNeeded() || (sifted.isEmpty() && byRows.isEmpty())) {
+      return runSorted(execution);
+    }
+    Map<Integer, Whose> sieves = new TreeMap<>(sifted);
+    led.forEach((scan, leader) -> sieves.put(scan, leader.whose()));
+    UnattributedRows others = new UnattributedRows(session, plan, parameters, sieves, byRows);
+    // A query's own probe tells of marks, and it can run again.
+    Outcome outcome = analysis.kind() == Kind.SELECT ? runSorted(execution) : null;
+    SortedSet<Integer> scans =
+        others.find(
+            outcome != null
+                ? Objects.requireNonNull(outcome.rows()).clearance().stored()
+                : new RowLabels(plan.footprint())
+                    .addList(session.runner().probe(plan.footprint(), parameters)));
+    Subjects everybody = everybody();
+    if (!scans.isEmpty() && (everybody != null || others.fillACopy(scans))) {
+      session.runner().release();
+      return runWhole(execution, everybody != null ? everybody : Subjects.MIXED);
+    }
+    outcome = outcome != null ? outcome : runSorted(execution);
+    return scans.isEmpty() ? outcome : others.reported(outcome, scans);
+  }
+
+  /**
+   * All members as a batch, which anybody's next choice ends. Null unless each of them consents,
+   * and the statement can use rows that do not say whose they are.
+   */
+  private @Nullable Subjects everybody() throws SQLException {
+    // First, so that a withdrawal in between ends it.
+    Subjects all = screen.subjects().asBatch();
+    return screen.isNeeded()
+            && screen.admitsByDefault()
+            && screen.exceptions().length == 0
+            && !writesUnderConsent()
+        ? all
+        : null;
+  }
+
+  /** Whether it writes a table that takes only its rows' own members' data. */
+  private boolean writesUnderConsent() throws SQLException {
+    Map<Table, Whose> listed = plan.footprint().sources(policy).whose();
+    return plan.written().stream()
+        .anyMatch(
+            it ->
+                listed.containsKey(it.table()) && enforced(policy, List.of(it.store())).isNeeded());
+  }
+
+  /** Leaves no row out, and takes all for those of some members. */
+  private Outcome runWhole(Execution execution, Subjects members) throws SQLException {
+    Attribution pinned = Attribution.pinned(policy, plan, List.of(parameters));
+    Map<Table, Subjects> all = Maps.toMap(listedTables(), table -> members);
+    session.attribute(pinned.withMembers(all).withUnnamed(all));
+    return execution.run(plan, parameters);
+  }
+
+  private Set<Table> listedTables() throws SQLException {
+    return plan.footprint().sources(policy).whose().keySet();
+  }
+
+  private Outcome runSorted(Execution execution) throws SQLException {
     if (byRows.isEmpty()) {
       Attribution pinned = Attribution.pinned(policy, plan, List.of(parameters));
+      Subjects everybody = analysis.kind() == Kind.SELECT && sifted.isEmpty() ? everybody() : null;
+      if (everybody != null) {
+        pinned = pinned.withUnnamed(Maps.toMap(listedTables(), table -> everybody));
+      }
       session.attribute(sifted.isEmpty() ? pinned : Attribution.of(plan, pinned.known(), spared()));
       return execution.run(sifted.isEmpty() ? plan : form(byRows, true), parameters);
     }
@@ -248,7 +315,7 @@ final class Screening {
   /** A marked row that cannot be left out takes its own member's other rows along, and no more. */
   private void findLeader(Scan scan, Whose whose, Footprint.Sources sources) {
     for (Scan.Tie tie : scan.omissible() || scan.target() ? List.<Scan.Tie>of() : scan.ties()) {
-      Scan leader = tie.scan() == Scan.Tie.WRITTEN ? null : analysis.scans().get(tie.scan());
+      Scan leader = tie.scan() < 0 ? null : analysis.scans().get(tie.scan());
       Whose leads = leader == null ? null : sources.whose().get(table(leader.index()));
       if (leader != null
           && leads != null

@@ -58,6 +58,7 @@ record TableCreation(
               String key =
                   Runner.text(
                       runner.run(adopt, parameters, created.sqlName(), text).getResultSet());
+              CopyRecords.noteCreation(session, plan);
               HighWater highWater = session.database().highWater(plans.schema());
               highWater.register(Map.of(key, label));
               highWater.noteMeanings(session.own(), label.anonymous());

@@ -34,7 +34,12 @@ public record Whose(String column, KeyType type) {
   public static @Nullable Whose of(Policy policy, Table table) {
     String name =
         table.subject(policy).filter(by -> !by.equals(Consent.AGGREGATES)).orElse(Consent.NONE);
-    int at = name.equals(Consent.NONE) ? -1 : table.relation().columnNames().indexOf(name);
+    return name.equals(Consent.NONE) ? null : of(table, name);
+  }
+
+  /** Null unless the table has such a column, and it can hold members' ids. */
+  public static @Nullable Whose of(Table table, String name) {
+    int at = table.relation().columnNames().indexOf(name);
     KeyType type = at < 0 ? null : KeyType.of(table.relation().columns().get(at));
     return type == KeyType.INTEGER
             || type == KeyType.UUID

@@ -2,6 +2,8 @@ package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.spi.Registry;
@@ -201,6 +203,21 @@ public record HighWater(Control control, String database) {
       }
     }
     return databases;
+  }
+
+  /** By database, the first names of the tables to which a category was ever written. */
+  public static SetMultimap<String, String> labelledTables(Registry registry) {
+    SetMultimap<String, String> tables = TreeMultimap.create();
+    registry
+        .labels("sql/")
+        .forEach(
+            (key, label) -> {
+              List<String> parts = Splitter.on('/').limit(4).splitToList(key);
+              if (parts.get(2).equals("tables") && !label.withoutSubjects().equals(Label.PUBLIC)) {
+                tables.put(parts.get(1), Renamings.firstName(parts.get(3)));
+              }
+            });
+    return tables;
   }
 
   private static void send(Access access, String function, Map<String, Label> labels)

@@ -10,8 +10,14 @@ import java.util.Optional;
  * @param code the fingerprint of its own functions, casts and operators
  */
 public record Installation(String name, String stamp, long code) {
-  /** Of the schema {@code pmesh}, and of labels as rows hold them. */
+  /**
+   * The earliest format of the schema {@code pmesh} whose guards can use this one. It is in format
+   * 7, which only adds {@link Copies}.
+   */
   public static final int VERSION = 6;
+
+  private static final String EARLIER =
+      "is in an earlier format: migrate it with 'pmesh sql enrol'";
 
   /** The table with the format, which had another name before 3. */
   private static final String TABLE =
@@ -48,7 +54,17 @@ public record Installation(String name, String stamp, long code) {
 
   /** Whether an earlier release enrolled it, and it has not been migrated to the end. */
   public static boolean awaitsMigration(Access access) throws SQLException {
+    return hasEarlierVersion(access) || (isWhole(access) && lacksCopies(access));
+  }
+
+  /** Whether that migration must turn the earlier release's guards away. */
+  public static boolean hasEarlierVersion(Access access) throws SQLException {
     return versions(access).stream().anyMatch(version -> version < VERSION);
+  }
+
+  /** Whether it is in format 6 at most. */
+  public static boolean lacksCopies(Access access) throws SQLException {
+    return !access.run("SELECT 1 WHERE to_regclass('pmesh.copies') IS NULL").isEmpty();
   }
 
   /** Fails for a later format, which this release must not touch. */
@@ -76,10 +92,13 @@ public record Installation(String name, String stamp, long code) {
       throw unusable("is not enrolled: see 'pmesh sql enrol'");
     }
     if (!versions.contains(VERSION)) {
-      throw unusable("is in an earlier format: migrate it with 'pmesh sql enrol'");
+      throw unusable(EARLIER);
     }
     if (!isWhole(access)) {
       throw unusable("is being restored, or has lost its grants: see 'pmesh sql enrol'");
+    }
+    if (lacksCopies(access)) {
+      throw unusable(EARLIER);
     }
     List<Installation> found =
         access.list(

@@ -67,6 +67,7 @@ public final class Table {
   private final List<String> uniqueColumns;
   private final List<List<String>> uniqueKeys;
   private final List<String> sequenced;
+  private final List<String> nullable;
   private final List<List<String>> formerNames;
   private final List<List<String>> neighbours;
   private final List<Call> fills;
@@ -107,6 +108,7 @@ public final class Table {
     uniqueColumns = strings(row.getArray("unique_columns"));
     uniqueKeys = pairs(row.getArray("unique_keys"));
     sequenced = strings(row.getArray("sequenced"));
+    nullable = strings(row.getArray("nullable"));
     prints =
         pairs(row.getArray("prints")).stream()
             .map(p -> new Fingerprints.Print(Long.parseLong(p.get(0)), Long.parseLong(p.get(1))))
@@ -327,6 +329,10 @@ public final class Table {
     return !given.containsAll(sequenced);
   }
 
+  public boolean isNullable(String column) {
+    return nullable.contains(column);
+  }
+
   /** Whether it has triggers of its own, or a foreign key cascades from it. */
   public boolean setsOff() {
     return setsOff;
@@ -376,6 +382,18 @@ public final class Table {
     return Streams.concat(
             columns.stream().filter(relation.columnNames()::contains), entries.stream())
         .findFirst();
+  }
+
+  /** The present name of the column that had a name, unless two may have had it. */
+  public Optional<String> columnOnceCalled(String name) {
+    List<String> namesakes =
+        relation.columnNames().stream()
+            .filter(column -> column.equals(name) || formerNamesOf(column).anyMatch(name::equals))
+            .toList();
+    // One that a migration has added may stand where another was dropped.
+    return namesakes.size() == 1 && (enrolledColumns.contains(name) || !namesakes.contains(name))
+        ? Optional.of(namesakes.get(0))
+        : Optional.empty();
   }
 
   private String presentName(String column) {

@@ -12,7 +12,7 @@ SELECT
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace AND NOT v.renamed
     THEN coalesce((SELECT ?::jsonb ->> (r.oid || '/' || r.xmin) FROM pg_rewrite r
       WHERE ev_class = c.oid AND rulename = '_RETURN'), pg_get_viewdef(c.oid)) END AS definition,
-  a.names AS columns, a.types, a.exact, a.enumerated, a.sequenced,
+  a.names AS columns, a.types, a.exact, a.enumerated, a.sequenced, a.nullable,
   ARRAY(SELECT ARRAY[key, former #>> '{}'] FROM jsonb_each(t.columns),
     jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string') AS former_names,
   ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE NOT EXISTS (
@@ -117,6 +117,7 @@ LATERAL (
     coalesce(array_agg(format_type(atttypid, atttypmod) ORDER BY attnum), '{}') AS types,
     coalesce(array_agg(attname::text) FILTER (WHERE attcollation = 0
       OR (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation)), '{}') AS exact,
+    coalesce(array_agg(attname::text) FILTER (WHERE NOT attnotnull), '{}') AS nullable,
     coalesce(bool_and(atttypid < 16384 AND NOT atthasdef), true) AS plain,
     coalesce(array_agg(attname::text) FILTER (WHERE atttypid >= 16384
       AND (SELECT typtype = 'e' FROM pg_type WHERE oid = atttypid)), '{}') AS enumerated,
