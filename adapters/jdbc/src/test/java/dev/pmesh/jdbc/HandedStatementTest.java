@@ -8,10 +8,14 @@ import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that pass from one zone to another, or through code in no zone. */
 class HandedStatementTest extends OnDatabase {
@@ -88,6 +92,41 @@ class HandedStatementTest extends OnDatabase {
     try (Scope zone = site.enter("app")) {
       assertThat(write.getUpdateCount()).isOne();
       assertThat(site.zoneLabel()).containsExactly("religion");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoHeadingsAndSettings(boolean secret) throws Throwable {
+    String pivot = "SELECT id, count(*) AS sikh FROM notes GROUP BY id";
+    Statement query = site.connection("app").createStatement();
+    PreparedStatement prepared;
+    ResultSet rows;
+    ResultSetMetaData columns;
+    try (Scope zone = secret ? site.enter("app", "religion") : site.enter("app")) {
+      query.setMaxRows(7);
+      rows = query.executeQuery(pivot);
+      columns = rows.getMetaData();
+      prepared = site.connection("app").prepareStatement(pivot);
+    }
+    List<ThrowingCallable> reads =
+        List.of(
+            () -> rows.getMetaData().getColumnLabel(2),
+            () -> columns.getColumnName(2),
+            () -> rows.findColumn("sikh"),
+            query::getMaxRows,
+            () -> query.executeQuery("SELECT id FROM notes"),
+            () -> prepared.getMetaData().getColumnLabel(2),
+            () -> prepared.executeQuery().getMetaData().getColumnLabel(2));
+    for (ThrowingCallable read : reads) {
+      try (Scope zone = site.enter("app")) {
+        read.call();
+        assertThat(site.zoneLabel()).as("read " + reads.indexOf(read)).hasSize(secret ? 1 : 0);
+      }
+    }
+    try (Scope zone = site.enter("app")) {
+      assertThat(prepared.executeQuery().getMetaData().getColumnLabel(1)).isEqualTo("id");
+      assertThat(site.zoneLabel()).isEmpty();
     }
   }
 

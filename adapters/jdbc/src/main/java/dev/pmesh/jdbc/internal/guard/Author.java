@@ -27,6 +27,13 @@ record Author(Zone zone, Label label) {
     }
   }
 
+  /** The same for what an author may have given, which needs no zone if that was public. */
+  static void pass(@Nullable Author author, Gate gate) {
+    if (author != null && !author.label.equals(Label.PUBLIC)) {
+      author.passResult(gate);
+    }
+  }
+
   /**
    * Whether running this text elsewhere passes on some of the author's data. One with no literal is
    * the program's own, and a cache of statements may serve it to every request.

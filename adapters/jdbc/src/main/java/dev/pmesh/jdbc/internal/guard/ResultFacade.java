@@ -116,20 +116,27 @@ final class ResultFacade extends Facade {
       case "getHoldability" -> {
         return statement.getResultSetHoldability();
       }
+      case "wasNull", "getFetchSize" -> {
+        passAuthor();
+        return forward(physical, method, arguments);
+      }
       case "isClosed",
-          "wasNull",
           "getConcurrency",
-          "getFetchSize",
           "setFetchSize",
           "getFetchDirection",
           "setFetchDirection" -> {
         return forward(physical, method, arguments);
       }
       case "findColumn" -> {
+        passAuthor();
+        owner.passHeading(rows.plan(), (String) arguments[0]);
         return column(arguments[0]);
       }
       case "getMetaData" -> {
-        return Descriptions.columns(physical.getMetaData(), width);
+        return Headings.of(
+            Descriptions.columns(physical.getMetaData(), width),
+            this::passAuthor,
+            heading -> owner.passHeading(rows.plan(), heading));
       }
       case "getStatement" -> {
         return statement;
@@ -137,6 +144,10 @@ final class ResultFacade extends Facade {
       default -> {
         if (!name.startsWith("get") || arguments.length == 0) {
           throw unsupported("ResultSet." + name);
+        }
+        if (arguments[0] instanceof String) {
+          // Also that there is no such column tells something.
+          passAuthor();
         }
         int column = column(arguments[0]);
         if (author != null && rows.clearance().deliverAgain()) {
@@ -154,6 +165,10 @@ final class ResultFacade extends Facade {
             : value;
       }
     }
+  }
+
+  private void passAuthor() {
+    Author.pass(author, session.readers().gate());
   }
 
   private @Nullable Object move(Method method, Object[] arguments) throws SQLException {

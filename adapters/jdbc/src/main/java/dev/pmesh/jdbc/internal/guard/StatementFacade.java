@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
@@ -12,7 +13,9 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,15 @@ final class StatementFacade extends Facade {
   private long count = -1;
   private boolean closesOnCompletion;
   private boolean closed;
+
+  /** Who gave each setting that is not 0, if any did. */
+  private @Nullable Map<Setting, Author> setters;
+
+  private enum Setting {
+    FETCH_SIZE,
+    MAX_ROWS,
+    TIMEOUT
+  }
 
   StatementFacade(
       Session session,
@@ -112,10 +124,10 @@ final class StatementFacade extends Facade {
       }
       case "getMetaData", "getParameterMetaData" -> describe(name.equals("getMetaData"));
       case "getConnection" -> connection;
-      case "getFetchSize" -> runner.fetchSize;
-      case "getMaxRows" -> runner.maxRows;
-      case "getLargeMaxRows" -> (long) runner.maxRows;
-      case "getQueryTimeout" -> runner.timeoutSeconds;
+      case "getFetchSize" -> read(Setting.FETCH_SIZE, runner.fetchSize);
+      case "getMaxRows" -> read(Setting.MAX_ROWS, runner.maxRows);
+      case "getLargeMaxRows" -> (long) read(Setting.MAX_ROWS, runner.maxRows);
+      case "getQueryTimeout" -> read(Setting.TIMEOUT, runner.timeoutSeconds);
       case "getMaxFieldSize" -> 0;
       case "getFetchDirection" -> ResultSet.FETCH_FORWARD;
       case "getResultSetType" -> type;
@@ -159,6 +171,31 @@ final class StatementFacade extends Facade {
     return count;
   }
 
+  private int set(Setting setting, Object[] arguments) throws SQLException {
+    int value = size(arguments);
+    Author setter = value == 0 ? null : Author.now();
+    if (setter != null) {
+      setters = setters == null ? new EnumMap<>(Setting.class) : setters;
+      setters.put(setting, setter);
+    } else if (setters != null) {
+      setters.remove(setting);
+    }
+    return value;
+  }
+
+  @CanIgnoreReturnValue
+  private int read(Setting setting, int value) {
+    Author.pass(setters == null ? null : setters.get(setting), session.readers().gate());
+    return value;
+  }
+
+  /** Call before a column's heading becomes visible, which the prepared text may have made up. */
+  void passHeading(Plan plan, String heading) {
+    if (prepared != null && preparer != null && Headings.isMadeUp(heading, plan, prepared)) {
+      Author.pass(preparer, session.readers().gate());
+    }
+  }
+
   private void adjust(String name, Object[] arguments) throws SQLException {
     switch (name) {
       case "addBatch" -> {
@@ -174,9 +211,9 @@ final class StatementFacade extends Facade {
         }
       }
       case "cancel" -> runner.cancel();
-      case "setFetchSize" -> runner.fetchSize = size(arguments);
-      case "setMaxRows", "setLargeMaxRows" -> runner.maxRows = size(arguments);
-      case "setQueryTimeout" -> runner.timeoutSeconds = size(arguments);
+      case "setFetchSize" -> runner.fetchSize = set(Setting.FETCH_SIZE, arguments);
+      case "setMaxRows", "setLargeMaxRows" -> runner.maxRows = set(Setting.MAX_ROWS, arguments);
+      case "setQueryTimeout" -> runner.timeoutSeconds = set(Setting.TIMEOUT, arguments);
       case "setFetchDirection", "setPoolable", "setEscapeProcessing" -> {}
       default -> throw unsupported("Statement." + name);
     }
@@ -211,6 +248,7 @@ final class StatementFacade extends Facade {
   private void begin() throws SQLException {
     session.workFor(runner);
     owner.resetTimeZoneIfOver();
+    read(Setting.MAX_ROWS, runner.maxRows);
     if (preparer != null && prepared != null && preparer.mayHaveToldIn(prepared)) {
       preparer.passResult(session.readers().gate());
     } else if (unlabelled
@@ -270,6 +308,7 @@ final class StatementFacade extends Facade {
   }
 
   private @Nullable Object describe(boolean columns) throws SQLException {
+    passText();
     try {
       return describeTraced(columns);
     } catch (SQLException e) {
@@ -304,12 +343,22 @@ final class StatementFacade extends Facade {
         .orElse(null);
   }
 
+  private void passText() {
+    if (preparer != null && prepared != null && preparer.mayHaveToldIn(prepared)) {
+      preparer.passResult(session.readers().gate());
+    }
+  }
+
   private Optional<Object> describe(Plan plan, boolean columns) throws SQLException {
     Sql sql = plan.analysis().render(Rewrite.NONE);
     PreparedStatement statement = runner.describe(sql, parameters);
     return Optional.ofNullable(
         columns
-            ? Descriptions.columns(plan.width() == 0 ? null : statement.getMetaData(), plan.width())
+            ? Headings.of(
+                Descriptions.columns(
+                    plan.width() == 0 ? null : statement.getMetaData(), plan.width()),
+                this::passText,
+                heading -> passHeading(plan, heading))
             : Descriptions.parameters(
                 statement.getParameterMetaData(), plan.analysis().parameterCount(), sql));
   }
