@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.jdbc.Enrolment;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +23,19 @@ class CopyTest extends OnEngine {
       """
       (SELECT v AS "a,b", n FROM (VALUES (E'tab\\there', 1), (E'line\\r\\nbreak', NULL), ('', 3),
         ('say "hi", |é|', 4), ('back\\slash', 5), ('\\N', 6), ('-', 7), (NULL, 8)) t (v, n) ORDER BY n)""";
+
+  @BeforeAll
+  static void addReplies() throws SQLException {
+    try (Connection operator = warehouse.admin()) {
+      run(
+          operator,
+          """
+          CREATE TYPE public.mood AS ENUM ('glad'); CREATE DOMAIN public.brief AS varchar(5);
+          CREATE TABLE public.t_replies (id bigint PRIMARY KEY, parent int REFERENCES public.t_replies,
+            body public.brief, mood public.mood, tags int[], wait interval day)""");
+      Enrolment.add(operator, List.of("public.t_replies"));
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -132,6 +147,45 @@ class CopyTest extends OnEngine {
       for (String rows : List.of("a\nb\rc\n", "a\r\nb\nc\r\n")) {
         assertThatThrownBy(() -> load(engine, sql, rows.getBytes(UTF_8)))
             .hasMessageContaining("line break");
+        engine.rollback();
+      }
+    }
+  }
+
+  @Test
+  void aRowMayReferToALaterOneButNotToNone() throws Exception {
+    String sql = "COPY t_replies (id, parent, body, mood, tags, wait) FROM STDIN CSV";
+    StringBuilder rows = new StringBuilder();
+    for (int id = 1; id <= 20_000; id++) {
+      rows.append(id + "," + (id % 20_000 + 1) + ",\"a,\"\"\\\",glad,\"{1,2}\",3\n");
+    }
+    try (Connection engine = connect("model")) {
+      assertThat(run(engine, "SELECT faith FROM members WHERE id = 1")).containsExactly("quaker");
+      assertThatThrownBy(() -> load(engine, sql, "1,2,,,,\n".getBytes(UTF_8)))
+          .hasMessageContaining("foreign key");
+      assertThatThrownBy(() -> load(engine, sql, "1,,too long,,,\n".getBytes(UTF_8)))
+          .hasMessageContaining("too long");
+      assertThat(load(engine, sql, rows.toString().getBytes(UTF_8))).isEqualTo(20_000);
+      assertThat(load(engine, "COPY t_replies (id, parent) FROM STDIN", "0\t7\n".getBytes(UTF_8)))
+          .isOne();
+    }
+    assertThat(
+            direct(
+                "SELECT body, mood, tags, wait, count(*) FROM public.t_replies GROUP BY 1, 2, 3, 4 ORDER BY 1"))
+        .containsExactly("a,\"\\|glad|{1,2}|3 days|20000", "null|null|null|null|1");
+    assertThatThrownBy(() -> ask("marketer", "SELECT parent FROM t_replies WHERE id = 5"))
+        .hasMessageContaining("blocked by policy");
+  }
+
+  @Test
+  void anEndMarkerInsideALineIsNotTakenForADot() throws Exception {
+    try (Connection engine = connect("model")) {
+      engine.setAutoCommit(false);
+      String sql = "COPY t_notes (body) FROM STDIN";
+      assertThat(load(engine, sql, "a\\\\.b\n".getBytes(UTF_8))).isOne();
+      for (String rows : List.of("b\\.\n", "as\\.d\n")) {
+        assertThatThrownBy(() -> load(engine, sql, rows.getBytes(UTF_8)))
+            .hasMessageContaining("end-of-copy marker");
         engine.rollback();
       }
     }

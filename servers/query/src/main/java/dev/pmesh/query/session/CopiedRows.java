@@ -97,6 +97,10 @@ final class CopiedRows {
     requireWidth(fields.size());
     List<@Nullable String> values = new ArrayList<>();
     for (String field : fields) {
+      // PostgreSQL ends the data there before version 18, and would lose the rest.
+      if (!format.csv && ESCAPE.matcher(field).results().anyMatch(it -> ".".equals(it.group(3)))) {
+        throw bad("end-of-copy marker is not alone on its line");
+      }
       values.add(
           Arrays.equals(field.getBytes(ISO_8859_1), format.nothing)
               ? null

@@ -21,7 +21,7 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
 
   /** Reads a text as COPY does. A parameter or a cast would see the type's modifier too late. */
   private static final String AS_COLUMN =
-      "(SELECT v FROM json_to_record(json_build_object('v', ?)) AS r (v %s))";
+      "(SELECT v FROM json_to_record(json_build_object('v', %s)) AS r (v %s))";
 
   /** Loads rows that have the given columns, and counts them. */
   long load(Connection connection, Columns columns) throws SQLException {
@@ -34,15 +34,38 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
       if (type != null) {
         types.set(values.size(), PgType.TEXT);
       }
-      values.add(type == null ? "?" : AS_COLUMN.formatted(type));
+      values.add(type == null ? "?" : asColumn("?", type));
     }
+    String atOnce = SelfReferencingLoad.source(connection, columns.described(), copy.binary);
     String sql =
-        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
-            .formatted(copy.table(), String.join(", ", names), String.join(", ", values));
+        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s"
+            .formatted(
+                copy.table(),
+                String.join(", ", names),
+                atOnce != null ? atOnce : "VALUES (" + String.join(", ", values) + ")");
     CopiedRows rows = new CopiedRows(copy, types, with.client.beginCopy(names.size(), copy.binary));
     try (PreparedStatement insert = connection.prepareStatement(sql)) {
-      return with.ask(insert, () -> load(rows, insert));
+      return with.ask(insert, () -> atOnce != null ? loadAtOnce(rows, insert) : load(rows, insert));
     }
+  }
+
+  static String asColumn(String text, String type) {
+    return AS_COLUMN.formatted(text, type);
+  }
+
+  private long loadAtOnce(CopiedRows rows, PreparedStatement insert) throws SQLException {
+    long count = 0;
+    try (SelfReferencingLoad load = new SelfReferencingLoad(with.client.memory())) {
+      for (List<Argument> row = rows.next(); row != null; row = rows.next(), count++) {
+        while (!load.tryAdd(row)) {
+          beforeStoring();
+          load.store(insert);
+        }
+      }
+      beforeStoring();
+      load.store(insert);
+    }
+    return count;
   }
 
   private long load(CopiedRows rows, PreparedStatement insert) throws SQLException {
@@ -62,9 +85,13 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
   }
 
   /** The client may have read more, on another connection, since the last batch. */
-  private void store(PreparedStatement insert) throws SQLException {
+  private void beforeStoring() throws SQLException {
     with.activity.requireNotCancelled();
     with.client.receive(command, zone);
+  }
+
+  private void store(PreparedStatement insert) throws SQLException {
+    beforeStoring();
     try {
       insert.executeBatch();
     } catch (java.sql.BatchUpdateException e) {
