@@ -45,7 +45,8 @@ class LabelsReadApartTest extends OnDatabase {
 
   @Test
   void anErasureDoesNotTakeALabelFromAQueryThatHasReadTheRow() throws Exception {
-    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {members: none, notes: id}\n" + Site.POLICY);
+    site.mesh.apply(
+        "consent: {ads: opt_out}\nsubjects: {members: none, notes: id}\n" + Site.POLICY);
     site.write("INSERT INTO notes VALUES (1, 'quaker')", "religion");
     site.write("INSERT INTO notes VALUES (2, 'hello')");
     String query = "SELECT body FROM notes WHERE id IN (1, 2, 3)";

@@ -163,7 +163,8 @@ class ManyMembersRowsTest extends OnDatabase {
     site.create(
         "CREATE TABLE t_texts (id text PRIMARY KEY); INSERT INTO t_texts SELECT unnest('{%s,%s,1234567890123456,007}'::text[])"
             .formatted(String.join(",", hers), uuid));
-    site.mesh.apply(POLICY.replace("members: id", "members: none, t_texts: id") + "  t_texts: []\n");
+    site.mesh.apply(
+        POLICY.replace("members: id", "members: none, t_texts: id") + "  t_texts: []\n");
     site.mesh.chooseAsync(List.of(Choice.erase(hers.get(0)), Choice.withdraw("42", "ads"))).join();
     site.mesh.chooseAsync(List.of(Choice.grant("1234567890123456", "ads"))).join();
     assertThat(site.mesh.policy().consent().isErased(hers.get(0))).isTrue();

@@ -137,7 +137,9 @@ class StandbyReadsTest {
   @Test
   void anErasureNeitherStopsTheStandbyNorUnlabelsAQueryThere() throws Exception {
     site.create("CREATE TABLE t_hers (id int PRIMARY KEY)");
-    site.mesh.apply("consent: {product: opt_out}\nsubjects: {members: none, t_hers: id}\n" + Site.POLICY);
+    site.mesh.apply(
+        "consent: {product: opt_out}\nsubjects: {members: none, t_gone: none, t_hers: id}\n"
+            + Site.POLICY);
     site.write("INSERT INTO t_hers VALUES (1)");
     site.write("INSERT INTO t_hers VALUES (2)", "religion");
     try (Connection slow = connect();
