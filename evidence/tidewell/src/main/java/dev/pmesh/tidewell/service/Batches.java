@@ -89,7 +89,7 @@ final class Batches implements Platform.Subscriber {
             setting.platform().current(), cause, second, setting.now() + DEADLINE_MICROS, truth);
     setting.recorder().received(work, flow.topic(), truth, from);
     setting.recorder().reached(work, flow.service(), actors, from);
-    BusyWork.spend(setting.service().cpuMicros());
+    Ranking.compute(setting.service().cpuMicros(), cause.seed());
     Outcome outcome = interpreter.runBelow(flow.root(), work, cause.seed()).join();
     last.end = setting.now();
     if (outcome == Outcome.FAILED) {

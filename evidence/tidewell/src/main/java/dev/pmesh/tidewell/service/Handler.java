@@ -109,7 +109,7 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
     if (setting.now() >= work.deadline) {
       return completedFuture(Outcome.FAILED);
     }
-    BusyWork.spend(setting.service().cpuMicros());
+    Ranking.compute(setting.service().cpuMicros(), call.seed());
     CompletableFuture<Outcome> done = interpreter.runBelow(step, work, call.seed());
     return Draws.fails(step, call.seed(), call.attempt())
         ? done.thenApply(Outcome.PLANNED_ERROR::worse)
