@@ -87,7 +87,6 @@ public final class BrokerMain {
     disks.markIfNew();
     format(cluster, index, logs);
     Membership membership = new Membership(cluster.brokers().size(), logs);
-    Loading.install();
     GroupCommit commit = GroupCommit.start(logs);
     RetentionClock retention = RetentionClock.start(logs, Time.SYSTEM);
     MarkerHook.install();

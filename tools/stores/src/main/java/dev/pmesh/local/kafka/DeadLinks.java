@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import java.io.IOException;
@@ -22,7 +23,7 @@ final class DeadLinks {
         TransportLayer.class,
         kafka
             .edit("org.apache.kafka.common.network.Selector")
-            .visit(Advice.to(Configure.class).on(named("configureSocketChannel"))));
+            .visit(hook(Configure.class, named("configureSocketChannel"))));
   }
 
   private static final class Configure {

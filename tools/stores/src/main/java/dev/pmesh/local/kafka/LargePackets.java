@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ final class LargePackets {
         TransportLayer.class,
         kafka
             .edit("org.apache.kafka.common.network.SslTransportLayer")
-            .visit(Advice.to(Transfer.class).on(named("transferFrom"))));
+            .visit(hook(Transfer.class, named("transferFrom"))));
   }
 
   @SuppressWarnings("UnusedVariable") // Byte Buddy turns the assignment into one to the field.

@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import dev.pmesh.local.Syncs;
@@ -30,16 +31,19 @@ public final class Loading {
 
   private Loading() {}
 
-  static void install() {
-    KafkaClasses kafka = new KafkaClasses();
-    advise(kafka, "AbstractIndex", "trimToValidSize", Trim.class);
-    advise(kafka, "ProducerStateManager", "writeSnapshot", WriteSnapshot.class);
-    advise(kafka, "LogLoader", "recoverSegment", Recover.class);
-  }
-
-  private static void advise(KafkaClasses kafka, String type, String method, Class<?> advice) {
+  /** Defines the classes that open a log, with the hooks of {@link Recovery} too. */
+  public static void define(KafkaClasses kafka) {
     kafka.define(
-        LogSegments.class, kafka.edit(LOGS + type).visit(Advice.to(advice).on(named(method))));
+        LogSegments.class,
+        kafka.edit(LOGS + "AbstractIndex").visit(hook(Trim.class, named("trimToValidSize"))));
+    kafka.define(
+        LogSegments.class,
+        Recovery.guardSnapshots(kafka.edit(LOGS + "ProducerStateManager"))
+            .visit(hook(WriteSnapshot.class, named("writeSnapshot"))));
+    kafka.define(
+        LogSegments.class,
+        Recovery.guardLoader(kafka.edit(LOGS + "LogLoader"))
+            .visit(hook(Recover.class, named("recoverSegment"))));
   }
 
   /** Each partition has ten, and JMX takes them one at a time. Call once Kafka is configured. */

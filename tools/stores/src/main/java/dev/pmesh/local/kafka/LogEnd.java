@@ -18,9 +18,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.apache.kafka.common.errors.CorruptRecordException;
-import org.apache.kafka.common.record.internal.FileRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
@@ -39,16 +36,19 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
   private static final Comparator<LogEnd> ORDER =
       Comparator.comparingInt(LogEnd::epoch).thenComparingLong(LogEnd::offset);
 
-  /** Reads the last whole batch in a partition's folder, or else where its records expired. */
+  /**
+   * Where a partition's folder will end once Kafka has recovered it: at the last batch before the
+   * first damage that it will find, or else where the records expired.
+   */
   static LogEnd of(Path partition) throws IOException {
-    List<Path> newestFirst = Lists.reverse(segments(partition));
-    for (Path segment : newestFirst) {
-      LogEnd end = ofSegment(segment);
+    List<Path> all = segments(partition);
+    for (Path segment : Lists.reverse(SegmentScan.survivors(partition, all))) {
+      LogEnd end = SegmentScan.of(segment).end();
       if (!end.equals(EMPTY)) {
         return end;
       }
     }
-    return newestFirst.isEmpty() ? EMPTY : ofExpired(newestFirst.get(newestFirst.size() - 1));
+    return all.isEmpty() ? EMPTY : ofExpired(all.get(0));
   }
 
   interface Reader<T> {
@@ -111,18 +111,6 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
             .max()
             .orElse(EMPTY.epoch),
         start - 1);
-  }
-
-  private static LogEnd ofSegment(Path segment) throws IOException {
-    LogEnd end = EMPTY;
-    try (FileRecords records = FileRecords.open(segment.toFile(), false)) {
-      for (RecordBatch batch : records.batches()) {
-        end = new LogEnd(batch.partitionLeaderEpoch(), batch.lastOffset());
-      }
-      return end;
-    } catch (CorruptRecordException tornTail) {
-      return end;
-    }
   }
 
   static LogEnd read(DataInput in) throws IOException {

@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import java.util.Optional;
@@ -22,7 +23,7 @@ final class MarkerHook {
         MetadataCache.class,
         kafka
             .edit("org.apache.kafka.metadata.KRaftMetadataCache")
-            .visit(Advice.to(Leader.class).on(named("getPartitionLeaderEndpoint"))));
+            .visit(hook(Leader.class, named("getPartitionLeaderEndpoint"))));
   }
 
   @SuppressWarnings("UnusedVariable") // Byte Buddy turns the assignment into the method's result.

@@ -1,6 +1,8 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import java.util.Map;
 import kafka.server.BrokerServer;
@@ -26,7 +28,7 @@ public final class OwnSession {
         BrokerIdAndEpoch.class,
         kafka
             .edit("org.apache.kafka.controller.BrokerHeartbeatTracker")
-            .visit(Advice.to(Expire.class).on(named("maybeRemoveExpired"))));
+            .visit(hook(Expire.class, named("maybeRemoveExpired").and(takesArguments(1)))));
   }
 
   static void keep(BrokerServer broker) {

@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import java.time.Duration;
@@ -33,7 +34,7 @@ public final class QuickRequests {
         ConnectionQuotas.class,
         kafka
             .edit("kafka.network.RequestChannel")
-            .visit(Advice.to(HandOver.class).on(named("sendRequest"))));
+            .visit(hook(HandOver.class, named("sendRequest"))));
   }
 
   static void serve(KafkaNode node) {

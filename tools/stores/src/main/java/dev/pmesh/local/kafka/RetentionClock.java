@@ -18,6 +18,8 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The time of day by which Kafka deletes old records. It follows the wall clock at no more than
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * it from its peers.
  */
 public final class RetentionClock {
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionClock.class);
   private static final String FILE = "retention-clock";
   private static final int FASTEST = 2;
   private static final long SAVE_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -94,12 +97,12 @@ public final class RetentionClock {
   }
 
   /** Kafka's retention calls this in place of the wall clock. */
-  public static long read(Time time) throws IOException {
+  public static long read(Time time) {
     RetentionClock clock = running;
     return clock == null ? time.milliseconds() : clock.follow(time);
   }
 
-  private synchronized long follow(Time time) throws IOException {
+  private synchronized long follow(Time time) {
     if (!known) {
       return 0;
     }
@@ -108,7 +111,13 @@ public final class RetentionClock {
     millis = Math.max(millis, Math.min(wall, millis + FASTEST * (steady - steadyMillis)));
     steadyMillis = steady;
     if (millis - savedMillis >= SAVE_MILLIS) {
-      save();
+      try {
+        save();
+      } catch (IOException e) {
+        // The caller may be recovering a log. An older time on disk only keeps records longer.
+        LOG.warn("Could not save the time of retention, trying again in a minute", e);
+        savedMillis = millis;
+      }
     }
     return Math.min(wall, millis);
   }

@@ -355,7 +355,12 @@ final class StatusPort {
 
   private LogEnd ownEnd(TopicIdPartition partition) throws IOException {
     Path folder = folder(partition.topicPartition().toString());
-    return PartitionCopy.isOf(partition.topicId(), folder) ? LogEnd.of(folder) : LogEnd.MISSING;
+    if (!PartitionCopy.isOf(partition.topicId(), folder)) {
+      return LogEnd.MISSING;
+    }
+    LogEnd end = LogEnd.of(folder);
+    Recovery.mustKeep(folder, end.offset());
+    return end;
   }
 
   /** See {@link Heirs.Introductions}. */
@@ -399,8 +404,11 @@ final class StatusPort {
   boolean copy(int peer, TopicIdPartition partition) throws IOException {
     String name = partition.topicPartition().toString();
     try (Socket socket = tls.getSocketFactory().createSocket()) {
-      return PartitionCopy.receive(
-          ask(socket, peer, ASK_FILES, name, partition.topicId().toString()), folder(name));
+      boolean copied =
+          PartitionCopy.receive(
+              ask(socket, peer, ASK_FILES, name, partition.topicId().toString()), folder(name));
+      var unused = ownEnd(partition); // The recovery is held to the new copy's end.
+      return copied;
     }
   }
 

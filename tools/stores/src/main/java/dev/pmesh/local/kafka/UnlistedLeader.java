@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import java.util.Optional;
@@ -23,7 +24,7 @@ public final class UnlistedLeader {
         FollowerState.class,
         kafka
             .edit("org.apache.kafka.raft.KafkaRaftClient")
-            .visit(Advice.to(VoterNode.class).on(named("voterNode"))));
+            .visit(hook(VoterNode.class, named("voterNode"))));
   }
 
   /** For the hook. Empty unless this node follows that one. */

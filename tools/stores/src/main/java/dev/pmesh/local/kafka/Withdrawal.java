@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import java.lang.reflect.Field;
@@ -17,6 +18,7 @@ import org.apache.kafka.server.BrokerLifecycleManager;
  * the code that it puts into Kafka.
  */
 public final class Withdrawal {
+  private static final String READY = "readyToUnfence";
   private static volatile boolean withdrawn;
   private static volatile boolean sick;
 
@@ -24,9 +26,10 @@ public final class Withdrawal {
 
   static void install() {
     KafkaClasses kafka = new KafkaClasses();
+    kafka.require("org.apache.kafka.server.BrokerLifecycleManager", named(READY));
     kafka.define(
         BlockingSend.class,
-        kafka.edit("kafka.server.KafkaApis").visit(Advice.to(Handle.class).on(named("handle"))));
+        kafka.edit("kafka.server.KafkaApis").visit(hook(Handle.class, named("handle"))));
   }
 
   static void set(BrokerServer broker, boolean out) {
@@ -42,7 +45,7 @@ public final class Withdrawal {
 
   private static void tellHeartbeats(BrokerServer broker) {
     BrokerLifecycleManager heartbeats = broker.lifecycleManager();
-    Field ready = LocalController.field(BrokerLifecycleManager.class, "readyToUnfence");
+    Field ready = LocalController.field(BrokerLifecycleManager.class, READY);
     heartbeats.eventQueue().append(() -> ready.setBoolean(heartbeats, !withdrawn && !sick));
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka.commit;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import dev.pmesh.local.kafka.KafkaClasses;
@@ -31,8 +32,10 @@ public final class EpochFiles {
         kafka
             .edit(STORAGE + "checkpoint.LeaderEpochCheckpointFile")
             .defineField(ON_DISK, List.class, Visibility.PRIVATE, FieldManifestation.VOLATILE)
-            .visit(Advice.to(Read.class).on(named("read")))
-            .visit(Advice.to(Write.class).on(named("write").or(named("writeIfDirExists")))));
+            .visit(hook(Read.class, named("read")))
+            .visit(hook(Write.class, named("write")))
+            .visit(hook(Write.class, named("writeIfDirExists"))));
+    kafka.require(STORAGE + "epoch.LeaderEpochFileCache", named("writeIfDirExists"));
   }
 
   /** For the hook. */

@@ -23,8 +23,10 @@ public final class GroupCommit implements AutoCloseable {
 
   private final Journal journal;
   private final Disk disk;
+  private final Consumer<Throwable> onFailure;
 
-  private GroupCommit(Journal journal, Disk disk) {
+  private GroupCommit(Journal journal, Disk disk, Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
     this.journal = journal;
     this.disk = disk;
   }
@@ -44,7 +46,7 @@ public final class GroupCommit implements AutoCloseable {
     KafkaHooks.install();
     Disk watched = disk.reportingTo(onFailure);
     Journal journal = new Journal(new JournalFiles(logs, fileBytes, watched), onFailure);
-    GroupCommit started = new GroupCommit(journal, watched);
+    GroupCommit started = new GroupCommit(journal, watched, onFailure);
     current = started;
     return started;
   }
@@ -67,6 +69,11 @@ public final class GroupCommit implements AutoCloseable {
   /** For the hooks. */
   public static Rounds newRounds() {
     return new Rounds(Objects.requireNonNull(current).journal);
+  }
+
+  /** Stops the broker at once. An orderly stop would tell Kafka that its logs need no recovery. */
+  public static void fail(IOException cause) {
+    Objects.requireNonNull(current).onFailure.accept(cause);
   }
 
   /** How long appends have been waiting for the disk's present sync. */

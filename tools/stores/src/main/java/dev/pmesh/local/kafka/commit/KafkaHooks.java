@@ -1,13 +1,14 @@
 package dev.pmesh.local.kafka.commit;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
-import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import dev.pmesh.local.kafka.KafkaClasses;
+import dev.pmesh.local.kafka.Loading;
 import dev.pmesh.local.kafka.RetentionClock;
 import java.io.IOException;
 import java.util.Map;
@@ -38,11 +39,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaHooks {
   /**
-   * To move to another version, check in its source that {@code LocalLog} has no new way to write,
-   * cut or move the active segment, that a leader has no new way to raise its high watermark, and
-   * that {@link EpochFiles}, {@code Loading}, {@code MarkerHook} and {@code Withdrawal} still fit.
+   * Its patch releases are taken if each hook finds its place. To move to another line, check in
+   * its source that {@code LocalLog} has no new way to write, cut or move the active segment, that
+   * a leader has no new way to raise its high watermark, and that {@link EpochFiles}, {@code
+   * Loading}, {@code MarkerHook} and {@code Withdrawal} still fit.
    */
-  private static final String KAFKA = "4.4.0";
+  private static final String KAFKA = "4.4.";
 
   private static final String LOGS = "org.apache.kafka.storage.internals.log.";
   private static final String TAIL = "tail";
@@ -62,13 +64,14 @@ final class KafkaHooks {
 
   static void requireKnown(String version) {
     checkState(
-        version.equals(KAFKA),
-        "this broker keeps records durable only with Kafka %s, not %s: use the jars of the release",
+        version.startsWith(KAFKA),
+        "this broker keeps records durable only with Kafka %sx, not %s: use the jars of the release",
         KAFKA,
         version);
   }
 
   private static void defineAll(KafkaClasses kafka) {
+    Loading.define(kafka);
     EpochFiles.define(kafka);
     Waits.install(kafka);
     kafka.define(
@@ -78,20 +81,21 @@ final class KafkaHooks {
             .defineField(TAIL, LogTail.class, Visibility.PRIVATE)
             .implement(LogTail.Owner.class)
             .intercept(FieldAccessor.ofField(TAIL))
-            .visit(Advice.to(Open.class).on(isConstructor()))
-            .visit(Advice.to(Append.class).on(named("append")))
-            .visit(
-                Advice.to(Change.class)
-                    .on(namedOneOf("roll", "truncateTo", "truncateFullyAndStartAt", "renameDir"))));
+            .visit(hook(Open.class, isConstructor()))
+            .visit(hook(Append.class, named("append")))
+            .visit(hook(Change.class, named("roll")))
+            .visit(hook(Change.class, named("truncateTo")))
+            .visit(hook(Change.class, named("truncateFullyAndStartAt")))
+            .visit(hook(Change.class, named("renameDir"))));
     kafka.define(
         LogSegments.class,
         kafka
             .edit(LOGS + "UnifiedLog")
             .visit(byRetentionClock(named("deleteRetentionMsBreachedSegments")))
             .visit(byRetentionClock(named("rebuildProducerState").and(isStatic())))
-            .visit(Advice.to(ExpireProducers.class).on(named("removeExpiredProducers")))
-            .visit(Advice.to(EpochFiles.Flush.class).on(named("flush").and(takesArguments(2))))
-            .visit(Advice.to(RaiseHighWatermark.class).on(named("maybeIncrementHighWatermark"))));
+            .visit(hook(ExpireProducers.class, named("removeExpiredProducers")))
+            .visit(hook(EpochFiles.Flush.class, named("flush").and(takesArguments(2))))
+            .visit(hook(RaiseHighWatermark.class, named("maybeIncrementHighWatermark"))));
     kafka.define(
         TransactionMarkerChannelManager.class,
         kafka
@@ -102,21 +106,23 @@ final class KafkaHooks {
         kafka
             .edit("kafka.server.RemoteLeaderEndPoint")
             .defineField(ROUNDS, Rounds.class, Visibility.PRIVATE)
-            .visit(Advice.to(Follow.class).on(isConstructor()))
-            .visit(Advice.to(Fetch.class).on(named("fetch"))));
+            .visit(hook(Follow.class, isConstructor()))
+            .visit(hook(Fetch.class, named("fetch"))));
   }
 
   /** Has a method expire things by the {@link RetentionClock}, where it read the wall clock. */
   private static AsmVisitorWrapper byRetentionClock(ElementMatcher<MethodDescription> method) {
-    return MemberSubstitution.relaxed()
-        .method(named("milliseconds"))
-        .replaceWith(
-            TypeDescription.ForLoadedType.of(RetentionClock.class)
-                .getDeclaredMethods()
-                .filter(named("read"))
-                .getOnly())
-        .failIfNoMatch(true)
-        .on(method);
+    return KafkaClasses.atOnePlace(
+        method,
+        MemberSubstitution.relaxed()
+            .method(named("milliseconds"))
+            .replaceWith(
+                TypeDescription.ForLoadedType.of(RetentionClock.class)
+                    .getDeclaredMethods()
+                    .filter(named("read"))
+                    .getOnly())
+            .failIfNoMatch(true)
+            .on(method));
   }
 
   /** A producer whose id has expired has its retry stored a second time. */
@@ -125,8 +131,7 @@ final class KafkaHooks {
     @Advice.OnMethodEnter
     static void enter(
         @Advice.FieldValue("localLog") LocalLog log,
-        @Advice.Argument(value = 0, readOnly = false) long millis)
-        throws IOException {
+        @Advice.Argument(value = 0, readOnly = false) long millis) {
       millis = RetentionClock.read(log.time());
     }
   }

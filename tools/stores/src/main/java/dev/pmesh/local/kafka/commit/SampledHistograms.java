@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka.commit;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
@@ -24,7 +25,7 @@ final class SampledHistograms {
         Objects.requireNonNull(Class.forName(KafkaClasses.class.getModule(), STATS + "Sample")),
         kafka
             .edit(STATS + "ExponentiallyDecayingSample")
-            .visit(Advice.to(Update.class).on(named("update").and(takesArguments(1)))));
+            .visit(hook(Update.class, named("update").and(takesArguments(1)))));
   }
 
   private static final class Update {

@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka.commit;
 
+import static dev.pmesh.local.kafka.KafkaClasses.hook;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -43,7 +44,7 @@ public final class Waits {
         Session.class,
         kafka
             .edit("org.apache.kafka.network.Request")
-            .visit(Advice.to(Answered.class).on(named("updateRequestMetrics"))));
+            .visit(hook(Answered.class, named("updateRequestMetrics"))));
   }
 
   /** For the hook. It takes an object so that no reflection loads Kafka's class too early. */

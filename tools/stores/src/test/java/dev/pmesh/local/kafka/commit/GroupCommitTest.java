@@ -204,7 +204,9 @@ class GroupCommitTest {
 
   @Test
   void anotherKafkaOrFormatIsRefused() throws Exception {
+    KafkaHooks.requireKnown("4.4.1");
     assertThatThrownBy(() -> KafkaHooks.requireKnown("4.5.0")).hasMessageContaining("not 4.5.0");
+    assertThatThrownBy(() -> KafkaHooks.requireKnown("4.40.0")).hasMessageContaining("not 4.40.0");
     start().close();
     Files.write(dir.resolve("node/journal/b"), ByteBuffer.allocate(4).putInt(2).array());
     assertThatThrownBy(this::start).hasMessageContaining("has format 2");

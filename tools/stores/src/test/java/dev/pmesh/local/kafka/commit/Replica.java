@@ -13,6 +13,8 @@ import kafka.server.KafkaConfig;
 import kafka.server.RemoteLeaderEndPoint;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
@@ -27,10 +29,10 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 
 /** One of Kafka's logs. No test's signature may name it, or JUnit would load it without hooks. */
-record Replica(UnifiedLog log) {
+public record Replica(UnifiedLog log) {
 
   /** Its scheduler is not running, so Kafka itself flushes and deletes nothing. */
-  static Replica open(Path folder) throws IOException {
+  public static Replica open(Path folder) throws IOException {
     return open(folder, Time.SYSTEM);
   }
 
@@ -52,7 +54,7 @@ record Replica(UnifiedLog log) {
             Optional.of(Uuid.ONE_UUID)));
   }
 
-  void append(String value) throws IOException {
+  public void append(String value) throws IOException {
     append(value, 0);
   }
 
@@ -75,6 +77,16 @@ record Replica(UnifiedLog log) {
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 7, (short) 0, 0, new SimpleRecord(1, value.getBytes(UTF_8))),
         0);
+  }
+
+  /** Appends a transaction that is aborted, which Kafka notes in an index of its own. */
+  void appendAborted(String value) throws IOException {
+    var record = new SimpleRecord(1, value.getBytes(UTF_8));
+    log.appendAsLeader(
+        MemoryRecords.withTransactionalRecords(Compression.NONE, 8, (short) 0, 0, record), 0);
+    var abort = new EndTransactionMarker(ControlRecordType.ABORT, 0);
+    log.appendAsFollower(
+        MemoryRecords.withEndTransactionMarker(log.logEndOffset(), 1, 0, 8, (short) 0, abort), 0);
   }
 
   void expireProducers(long wallMillis) {

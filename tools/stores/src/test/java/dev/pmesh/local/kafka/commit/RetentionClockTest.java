@@ -87,6 +87,29 @@ class RetentionClockTest implements Time {
   }
 
   @Test
+  void aTimeThatCannotBeSavedCostsARecoveryNoRecord(@TempDir Path dir) throws IOException {
+    Path logs = Files.createDirectory(dir.resolve("logs"));
+    try (GroupCommit commit = GroupCommit.start(logs)) {
+      RetentionClock.start(logs, this).learn(List::of, this);
+      Replica replica = Replica.open(logs.resolve("topic-0"), this);
+      replica.append("first");
+      replica.log().roll();
+      replica.append("second");
+      replica.log().close();
+
+      Path obstacle = Files.createDirectory(logs.resolve("retention-clock.tmp"));
+      sleep(Duration.ofMinutes(2).toMillis());
+      assertThat(Replica.open(logs.resolve("topic-0"), this).values()).hasSize(2);
+
+      Files.delete(obstacle);
+      sleep(Duration.ofMinutes(2).toMillis());
+      assertThat(RetentionClock.read(this))
+          .isEqualTo(RetentionClock.readingIn(logs, this).millis())
+          .isEqualTo(wallMillis);
+    }
+  }
+
+  @Test
   void aStoredTimeOfFormatOneIsRead(@TempDir Path logs) throws IOException {
     Files.writeString(logs.resolve("retention-clock"), "1799425200000\n");
     wallMillis = 1_900_000_000_000L;
