@@ -10,8 +10,8 @@ import com.google.common.collect.Sets;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.SilentBrokers;
 import dev.pmesh.kafka.internal.client.Clients;
-import dev.pmesh.kafka.internal.client.Durability;
 import dev.pmesh.kafka.internal.client.Retention;
+import dev.pmesh.kafka.internal.client.TopicNeeds;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
 import java.time.Duration;
@@ -123,12 +123,14 @@ public final class Brokers implements AutoCloseable {
   }
 
   private void create(Map<String, Integer> partitions, String cleanup) {
+    Optional<Short> copies =
+        names.certified() ? Optional.empty() : Optional.of(TopicNeeds.copiesFor(admin));
     Map<String, String> settings =
-        new HashMap<>(names.certified() ? Map.of() : Durability.SETTINGS);
+        new HashMap<>(copies.map(TopicNeeds::stockSettings).orElse(Map.of()));
     settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, cleanup);
     createTopics(
         partitions.entrySet().stream()
-            .map(t -> new NewTopic(t.getKey(), Optional.of(t.getValue()), Optional.empty()))
+            .map(t -> new NewTopic(t.getKey(), Optional.of(t.getValue()), copies))
             .map(topic -> topic.configs(settings))
             .toList());
   }

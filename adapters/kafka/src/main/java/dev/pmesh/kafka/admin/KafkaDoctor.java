@@ -4,7 +4,7 @@ import static dev.pmesh.kafka.admin.Calls.await;
 
 import com.google.common.base.Ascii;
 import dev.pmesh.kafka.KafkaSettings;
-import dev.pmesh.kafka.internal.client.Durability;
+import dev.pmesh.kafka.internal.client.TopicNeeds;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
@@ -51,13 +51,14 @@ public final class KafkaDoctor {
   public List<String> problems() {
     List<String> problems = new ArrayList<>();
     checkAcls(problems);
+    boolean stock = true;
     if (brokers.names.certified()) {
-      configs(ConfigResource.Type.BROKER, brokerIds())
-          .forEach((broker, config) -> checkBroker(broker.name(), config, problems));
+      var all = configs(ConfigResource.Type.BROKER, brokerIds());
+      all.forEach((broker, config) -> checkBroker(broker.name(), config, problems));
+      stock = all.values().stream().anyMatch(KafkaDoctor::isStock);
     }
     try {
-      configs(ConfigResource.Type.TOPIC, guardedTopics())
-          .forEach((topic, config) -> checkTopic(topic.name(), config, problems));
+      checkTopics(stock, problems);
     } catch (TopicAuthorizationException e) {
       problems.add(
           "this login lacks DESCRIBE_CONFIGS on the policy's topics. 'Labels never weaken' needs"
@@ -85,6 +86,11 @@ public final class KafkaDoctor {
     all.add(
         "'labels never weaken' holds, since a label is a part of its record. But unmodified Kafka"
             + " waits for its disks only with flush.messages=1, so services write to no other topic");
+    if (TopicNeeds.brokersOf(brokers.admin()) == 1) {
+      all.add(
+          "the cluster has one broker, so records last only as long as its disk. Once it has two,"
+              + " services write only to topics with two copies");
+    }
     all.add(
         "transactions, keyed state and retry topics need the brokers that pmesh starts, and are"
             + " refused here");
@@ -207,12 +213,24 @@ public final class KafkaDoctor {
     }
   }
 
-  private void checkTopic(String topic, Config config, List<String> problems) {
-    if (!brokers.names.certified()) {
-      Durability.flawOf(topic, config).ifPresent(problems::add);
-    } else if (value(config, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG).equals("true")) {
-      problems.add("topic " + topic + " may get a leader that lacks acknowledged records");
-    }
+  private static boolean isStock(Config broker) {
+    return !value(broker, "principal.builder.class").startsWith("dev.pmesh.");
+  }
+
+  private void checkTopics(boolean stock, List<String> problems) {
+    List<String> names = guardedTopics();
+    TopicNeeds needs = stock ? TopicNeeds.onStockBrokers() : TopicNeeds.onOurBrokers();
+    var settings = configs(ConfigResource.Type.TOPIC, names);
+    var layouts = await(brokers.admin().describeTopics(names).allTopicNames());
+    settings.forEach(
+        (topic, config) -> {
+          TopicDescription layout = Objects.requireNonNull(layouts.get(topic.name()));
+          needs.flawOf(layout, config, brokers.admin()).ifPresent(problems::add);
+          checkCompaction(topic.name(), config, problems);
+        });
+  }
+
+  private void checkCompaction(String topic, Config config, List<String> problems) {
     boolean compacts =
         value(config, TopicConfig.CLEANUP_POLICY_CONFIG)
             .contains(TopicConfig.CLEANUP_POLICY_COMPACT);

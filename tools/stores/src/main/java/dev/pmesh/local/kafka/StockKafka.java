@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,8 @@ import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.metadata.storage.Formatter;
 
 /**
- * One unmodified broker with SASL on loopback, for tests. Its users are {@code admin}, a super
- * user, and {@code app} and {@code crm}, which begin with no rights.
+ * Unmodified Kafka, of one broker at first, with SASL on loopback, for tests. Its users are {@code
+ * admin}, a super user, and {@code app} and {@code crm}, which begin with no rights.
  */
 public final class StockKafka implements AutoCloseable {
   private static final List<String> USERS = List.of("admin", "app", "crm");
@@ -51,6 +52,9 @@ public final class StockKafka implements AutoCloseable {
   private final int plainPort = Ports.free();
   private final int tlsPort = Ports.free();
   private final Path authority;
+  private final Path dir;
+  private final String cluster = Uuid.randomUuid().toString();
+  private final List<Child> added = new ArrayList<>();
   private final Child process;
 
   /**
@@ -61,6 +65,7 @@ public final class StockKafka implements AutoCloseable {
    */
   public StockKafka(Path dir, Credentials tls, String... more) throws IOException {
     this.authority = tls.caFile();
+    this.dir = dir;
     Files.createDirectories(dir);
     Files.writeString(
         dir.resolve("keystore.pem"),
@@ -71,13 +76,39 @@ public final class StockKafka implements AutoCloseable {
     StringBuilder module = new StringBuilder(module("PLAIN", "admin"));
     USERS.forEach(user -> module.append(" user_%1$s=\"%1$s-secret\"".formatted(user)));
     module.append("; ").append(module("SCRAM-SHA-512", "admin"));
-    Path jaas = Files.writeString(dir.resolve("jaas.conf"), "KafkaServer { " + module + "; };");
-    List<String> options = List.of("-Djava.security.auth.login.config=" + jaas);
-    this.process =
-        Child.start(
-            Jvm.launch(
-                "stock-kafka", dir, 384, options, Main.class.getName(), List.of(dir.toString())));
-    process.await("listening", Duration.ofMinutes(2), () -> Ports.listening("127.0.0.1", tlsPort));
+    Files.writeString(dir.resolve("jaas.conf"), "KafkaServer { " + module + "; };");
+    this.process = start(dir, 0, tlsPort);
+  }
+
+  /** Starts one more, which is no controller, and returns once it listens. */
+  public Child addBroker() throws IOException {
+    int id = added.size() + 1;
+    int port = Ports.free();
+    Path folder = Files.createDirectory(dir.resolve("broker-" + id));
+    String own =
+        """
+
+        node.id=%d
+        process.roles=broker
+        listeners=SASL_PLAINTEXT://127.0.0.1:%d,SASL_SSL://127.0.0.1:%d
+        log.dirs=%s/logs
+        """
+            .formatted(id, Ports.free(), port, folder);
+    Files.writeString(
+        folder.resolve("server.properties"),
+        Files.readString(dir.resolve("server.properties")) + own);
+    Child broker = start(folder, id, port);
+    added.add(broker);
+    return broker;
+  }
+
+  private Child start(Path folder, int id, int port) {
+    List<String> options = List.of("-Djava.security.auth.login.config=" + dir.resolve("jaas.conf"));
+    List<String> args = List.of(folder.toString(), Integer.toString(id), cluster);
+    Child broker =
+        Child.start(Jvm.launch("stock-kafka", folder, 384, options, Main.class.getName(), args));
+    broker.await("listening", Duration.ofMinutes(2), () -> Ports.listening("127.0.0.1", port));
+    return broker;
   }
 
   private static String module(String mechanism, String user) {
@@ -103,6 +134,7 @@ public final class StockKafka implements AutoCloseable {
 
   @Override
   public void close() {
+    added.forEach(Child::kill);
     process.kill();
   }
 
@@ -112,8 +144,8 @@ public final class StockKafka implements AutoCloseable {
     public static void main(String[] args) throws Exception {
       String logs = Path.of(args[0], "logs").toString();
       new Formatter()
-          .setNodeId(0)
-          .setClusterId(Uuid.randomUuid().toString())
+          .setNodeId(Integer.parseInt(args[1]))
+          .setClusterId(args[2])
           .setControllerListenerName("CONTROLLER")
           .setMetadataLogDirectory(logs)
           .addDirectory(logs)

@@ -9,19 +9,14 @@ import dev.pmesh.enforcer.Zones;
 import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -34,12 +29,6 @@ import org.slf4j.LoggerFactory;
  * pmesh starts wait for their disks whatever a topic's settings are.
  */
 public final class Durability {
-  /** What a topic needs on any other brokers. */
-  public static final Map<String, String> SETTINGS =
-      Map.of(
-          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1",
-          TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
-
   private static final Logger LOG = LoggerFactory.getLogger(Durability.class);
   private static final Duration TRUSTED_FOR = Duration.ofMinutes(1);
   private static final Duration REFUSED_FOR = Duration.ofSeconds(2);
@@ -47,32 +36,13 @@ public final class Durability {
 
   private final Gate gate;
   private final Clients clients;
+  private final TopicNeeds needs = TopicNeeds.onStockBrokers();
   private final LoadingCache<String, Watched> topics =
       CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(Watched::new));
 
   public Durability(Gate gate, Clients clients) {
     this.gate = gate;
     this.clients = clients;
-  }
-
-  /** What a topic with these settings lacks, with the cure. */
-  public static Optional<String> flawOf(String topic, Config config) {
-    String lacked =
-        SETTINGS.entrySet().stream()
-            .filter(needed -> !needed.getValue().equals(valueOf(config.get(needed.getKey()))))
-            .map(Object::toString)
-            .sorted()
-            .collect(Collectors.joining(","));
-    return lacked.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            ("topic %1$s could lose acknowledged records. Run: kafka-configs.sh --alter --topic %1$s"
-                    + " --add-config %2$s")
-                .formatted(topic, lacked));
-  }
-
-  private static @Nullable String valueOf(@Nullable ConfigEntry entry) {
-    return entry == null ? null : entry.value();
   }
 
   /**
@@ -163,7 +133,11 @@ public final class Durability {
       var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
       try (Admin admin = clients.admin()) {
         var all = Calls.await(admin.describeConfigs(List.of(resource)).all());
-        return flawOf(topic, Objects.requireNonNull(all.get(resource)));
+        var layout = Calls.await(admin.describeTopics(List.of(topic)).allTopicNames());
+        return needs.flawOf(
+            Objects.requireNonNull(layout.get(topic)),
+            Objects.requireNonNull(all.get(resource)),
+            admin);
       } catch (AuthorizationException e) {
         return Optional.of("cannot read the settings of " + topic + ". Run: pmesh kafka acls");
       }
