@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,8 +45,8 @@ import org.slf4j.LoggerFactory;
 final class Forwarder extends HttpServlet {
   private static final Logger log = LoggerFactory.getLogger(Forwarder.class);
 
-  /** Shorter than any common server keeps an idle connection, as a request cannot be sent twice. */
-  private static final long IDLE_NANOS = 1_000_000_000;
+  /** Those that may be sent again, although the program may have read them. */
+  private static final Set<String> SAFE_METHODS = Set.of("GET", "HEAD", "OPTIONS");
 
   /** How long a program may go on with a request, and use its token, once the caller has left. */
   private static final Duration GRACE = Duration.ofMinutes(1);
@@ -53,6 +54,7 @@ final class Forwarder extends HttpServlet {
   private final transient Program program;
   private final transient Owner owner;
   private final int port;
+  private final transient IdleLimit limit = new IdleLimit();
   private final transient Deque<Connection> idle = new ConcurrentLinkedDeque<>();
   private final transient ExecutorService readers =
       Executors.newCachedThreadPool(
@@ -62,6 +64,9 @@ final class Forwarder extends HttpServlet {
     final HttpLine line;
     final String caller;
     long usedNanos;
+
+    /** How long it had been idle before its present request, or -1 if that is its first. */
+    long restedNanos = -1;
 
     /** Of all that has passed on it. Any of that may still come back, as a later answer. */
     Label carried = Label.PUBLIC;
@@ -73,8 +78,8 @@ final class Forwarder extends HttpServlet {
       this.caller = caller;
     }
 
-    boolean isFresh() {
-      return System.nanoTime() - usedNanos < IDLE_NANOS;
+    long idleNanos() {
+      return System.nanoTime() - usedNanos;
     }
 
     /** Whether the program has sent what nobody asked for. */
@@ -97,11 +102,14 @@ final class Forwarder extends HttpServlet {
   protected void service(HttpServletRequest request, HttpServletResponse response)
       throws IOException {
     try (Program.Request work = program.newRequest()) {
-      forward(request, response, work);
+      while (!forward(request, response, work)) {
+        log.debug("The program closed an idle connection as a request went out");
+      }
     }
   }
 
-  private void forward(
+  /** Gives false if the request is to be sent again, which is then on a new connection. */
+  private boolean forward(
       HttpServletRequest request, HttpServletResponse response, Program.Request work)
       throws IOException {
     Connection connection;
@@ -110,7 +118,7 @@ final class Forwarder extends HttpServlet {
     } catch (ConnectException e) {
       log.warn("A request did not reach the program on port {}: {}", port, e.getMessage());
       response.sendError(HttpServletResponse.SC_BAD_GATEWAY);
-      return;
+      return true;
     }
     boolean reusable = false;
     try (Departure watch = watchCaller(request, connection.line.getSocket())) {
@@ -126,18 +134,34 @@ final class Forwarder extends HttpServlet {
       if (response.isCommitted() || FlowException.behind(failure) != null) {
         throw new IOException("the response was cut short", FlowException.behind(failure));
       }
+      if (wasClosedAsIdle(connection)) {
+        limit.closedWithin(connection.restedNanos);
+        if (SAFE_METHODS.contains(request.getMethod()) && !hasBody(request)) {
+          return false;
+        }
+      }
       connection.line.receive(request.getMethod());
       response.reset();
       response.sendError(HttpServletResponse.SC_BAD_GATEWAY);
     } finally {
       if (reusable && !connection.line.getSocket().isOutputShutdown()) {
         connection.usedNanos = System.nanoTime();
-
         idle.push(connection);
       } else {
         connection.close(CloseMode.GRACEFUL);
       }
     }
+    return true;
+  }
+
+  /**
+   * As far as that can be told of a failure. If the caller has left, the close was the sidecar's.
+   */
+  private static boolean wasClosedAsIdle(Connection failed) {
+    return failed.restedNanos >= 0
+        && !failed.line.hasHeard()
+        && !failed.line.getSocket().isOutputShutdown()
+        && failed.line.hasEnded();
   }
 
   private static Departure watchCaller(HttpServletRequest request, Socket toProgram) {
@@ -167,21 +191,32 @@ final class Forwarder extends HttpServlet {
     for (Connection kept : List.copyOf(idle)) {
       if (kept.caller.equals(caller)) {
         replaced = kept;
-      } else if (!kept.isFresh() && idle.remove(kept)) {
+      } else if (!limit.allows(kept.idleNanos()) && idle.remove(kept)) {
         kept.close(CloseMode.GRACEFUL);
       }
     }
     if (replaced != null && idle.remove(replaced)) {
       if (replaced.caller.equals(caller)
-          && replaced.isFresh()
           && Zone.current().label().join(work.got()).covers(replaced.carried)
-          && !replaced.hasSurplus()) {
+          && isSound(replaced)) {
         return replaced;
       }
       // A server with one thread takes no other while it has this one.
       replaced.close(CloseMode.GRACEFUL);
     }
     return new Connection(Line.to(port, owner), caller);
+  }
+
+  private boolean isSound(Connection kept) {
+    kept.restedNanos = kept.idleNanos();
+    if (!limit.allows(kept.restedNanos) || kept.hasSurplus()) {
+      return false;
+    }
+    boolean closed = kept.line.hasEnded();
+    if (closed) {
+      limit.closedWithin(kept.restedNanos);
+    }
+    return !closed;
   }
 
   private Answer ask(HttpServletRequest request, @Nullable String token, Connection connection)

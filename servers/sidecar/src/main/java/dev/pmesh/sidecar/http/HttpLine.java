@@ -40,6 +40,7 @@ final class HttpLine extends SocketHolder {
   private @Nullable Peer program;
   private @Nullable Zone zone;
   private boolean written;
+  private volatile boolean heard;
   private boolean cut;
   private boolean declined;
   private boolean readsAhead = true;
@@ -62,6 +63,7 @@ final class HttpLine extends SocketHolder {
   void beginExchange(Peer with, Zone in) {
     program = with;
     zone = in;
+    heard = false;
     cut = false;
   }
 
@@ -81,6 +83,15 @@ final class HttpLine extends SocketHolder {
 
   interface Look {
     boolean finds() throws IOException;
+  }
+
+  boolean hasEnded() {
+    return line.hasEnded();
+  }
+
+  /** Whether any bytes have come from the program in this exchange. */
+  boolean hasHeard() {
+    return heard;
   }
 
   /** Whether the program has had any bytes of this exchange. */
@@ -163,7 +174,11 @@ final class HttpLine extends SocketHolder {
         if (!waits && in.available() == 0) {
           return 0;
         }
-        return in.read(into, offset, readsAhead ? length : Math.min(length, 1));
+        int count = in.read(into, offset, readsAhead ? length : Math.min(length, 1));
+        if (count > 0) {
+          heard = true;
+        }
+        return count;
       }
     };
   }

@@ -52,6 +52,13 @@ public final class Line {
     return new String(next, StandardCharsets.ISO_8859_1);
   }
 
+  /** Whether the program has closed its side. It asks the kernel, and does not wait. */
+  public boolean hasEnded() {
+    return SocketFacts.hasEnded(
+        (InetSocketAddress) socket.getLocalSocketAddress(),
+        (InetSocketAddress) socket.getRemoteSocketAddress());
+  }
+
   /** For writing what has no label. */
   public Socket socket() {
     return socket;
