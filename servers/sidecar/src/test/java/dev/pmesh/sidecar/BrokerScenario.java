@@ -2,9 +2,14 @@ package dev.pmesh.sidecar;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.GuardedConsumer;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,8 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,5 +94,19 @@ abstract class BrokerScenario extends Scenario {
       await().atMost(PATIENCE).until(() -> records.size() >= count);
     }
     return records;
+  }
+
+  /** One request, with no client. */
+  static ApiMessage ask(Socket socket, ApiKeys key, int version, ApiMessage request)
+      throws IOException {
+    var header = new RequestHeader(key, (short) version, "test", 1);
+    byte[] bytes =
+        Utils.toArray(
+            RequestUtils.serialize(
+                header.data(), header.headerVersion(), request, header.apiVersion()));
+    socket.getOutputStream().write(Bytes.concat(Ints.toByteArray(bytes.length), bytes));
+    var in = new DataInputStream(socket.getInputStream());
+    return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
+        .data();
   }
 }

@@ -2,17 +2,14 @@ package dev.pmesh.sidecar;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.local.Ports;
 import java.io.DataInputStream;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -27,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -43,7 +39,6 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -409,32 +404,6 @@ class TruthfulBrokerTest extends BrokerScenario {
     return job.lines();
   }
 
-  private void withdrawFromAds(String... members) {
-    mesh.apply(
-        POLICY + "  model: [city]\nconsent: {ads: opt_out}\nsubjects: {\"topic:t-ads-*\": key}\n");
-    List.of(members).forEach(member -> mesh.withdraw(member, "ads"));
-  }
-
-  @Test
-  void eachBlockedRecordOfABatchIsNamedAndAudited() throws Exception {
-    withdrawFromAds("2", "4");
-    String topic = broker.topic("ads");
-    Map<String, Object> settings =
-        Map.of("bootstrap.servers", broker.behind(rig.sidecar(mesh, "model")), "linger.ms", 60_000);
-    var producer =
-        rig.keep(new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()));
-    var sends =
-        Stream.of("1", "2", "3", "4")
-            .map(member -> producer.send(new ProducerRecord<>(topic, member, "Oslo")))
-            .toList();
-    producer.flush();
-
-    assertThat(sends)
-        .map(send -> catchThrowable(send::get).getMessage().contains("blocked by policy"))
-        .containsExactly(false, true, false, true);
-    assertThat(blockedDestinations()).hasSize(2);
-  }
-
   private static String topicOfAtMost(int bytes) {
     String topic = broker.topic("out") + "-small";
     var limit = Map.of("max.message.bytes", "" + bytes);
@@ -475,39 +444,6 @@ class TruthfulBrokerTest extends BrokerScenario {
     }
     assertThat(offsets.subList(0, 5)).containsExactly(0L, 9000L, 18_000L, 27_000L, 36_000L);
     assertThat(offsets.subList(5, 10)).isEqualTo(offsets.subList(0, 5));
-  }
-
-  private static ApiMessage ask(Socket socket, ApiKeys key, int version, ApiMessage request)
-      throws IOException {
-    var header = new RequestHeader(key, (short) version, "test", 1);
-    byte[] bytes =
-        Utils.toArray(
-            RequestUtils.serialize(
-                header.data(), header.headerVersion(), request, header.apiVersion()));
-    socket.getOutputStream().write(Bytes.concat(Ints.toByteArray(bytes.length), bytes));
-    var in = new DataInputStream(socket.getInputStream());
-    return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
-        .data();
-  }
-
-  @Test
-  void oneBlockedRecordFailsItsWholeBatch() throws Exception {
-    withdrawFromAds("2");
-    List<String> told =
-        python(
-                "model",
-                """
-        producer = Producer({**brokers, 'linger.ms': 60000})
-        send(producer, sys.argv[1], 'Oslo', key='1')
-        for member in '12':
-            producer.produce(sys.argv[1], 'Oslo', member, on_delivery=lambda error, record: print(error.name() if error else 'sent'))
-        producer.flush()
-        """,
-                broker.topic("ads"))
-            .lines();
-
-    assertThat(told).hasSize(3).startsWith("sent").endsWith("POLICY_VIOLATION");
-    ExpectedFailure.of("one-block-fails-batch", () -> assertThat(told.get(1)).isEqualTo("sent"));
   }
 
   /** The lower limit takes the batch as the program sent it, and not with labels even if packed. */

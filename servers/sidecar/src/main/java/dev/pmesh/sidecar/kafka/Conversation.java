@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -84,6 +85,7 @@ final class Conversation {
   private final BrokerLine broker;
   private final LabelReader labels;
   private final Peer program;
+  private boolean splitsBatches;
 
   Conversation(KafkaProxy proxy, Line line, BrokerLine broker, LabelReader labels) {
     this.proxy = proxy;
@@ -132,7 +134,8 @@ final class Conversation {
 
   private void serve(RequestHeader header, ApiMessage request) throws IOException {
     if (request instanceof ProduceRequestData records) {
-      ProduceResponseData response = new Produce(proxy, records).send(header, broker);
+      ProduceResponseData response =
+          new Produce(proxy, records, splitsBatches).send(header, broker);
       if (records.acks() != 0) {
         line.write(bytes(header, response));
       }
@@ -167,6 +170,9 @@ final class Conversation {
       ApiMessage response = broker.ask(header, request);
       if (request instanceof InitProducerIdRequestData start) {
         proxy.transactions.started(start, (InitProducerIdResponseData) response);
+        proxy.sequences.issued(((InitProducerIdResponseData) response).producerId());
+      } else if (request instanceof ApiVersionsRequestData client) {
+        splitsBatches = Splits.canBeAskedOf(client);
       }
       disguise(response);
       line.write(bytes(header, response));

@@ -50,6 +50,8 @@ public final class KafkaProxy implements Closeable {
   final Guard guard;
   final Transactions transactions;
   final ClosedTopics closedTopics;
+  final Sequences sequences = new Sequences();
+  final Splits splits = new Splits();
 
   /** The records at which partitions have stopped, once that is in the audit. */
   final Set<String> stops = ConcurrentHashMap.newKeySet();

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
@@ -16,14 +15,11 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sidecar.program.Program;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.TreeMap;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
@@ -35,7 +31,6 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -43,104 +38,57 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** One Produce request: checks and labels its records, and answers for those that are blocked. */
 final class Produce {
-  /** What stock brokers take as one batch, and so what clients fill a batch up to. */
-  private static final int BATCH_BYTES = 1_000_000;
-
-  /** What the brokers that pmesh starts take, less some room. */
-  private static final int LABELLED_BYTES = 2_000_000;
-
   /** With less, a broker's crash would lose records that the program takes for stored. */
   private static final short ALL_COPIES = -1;
 
   private final KafkaProxy proxy;
   private final Gate gate;
   private final ProduceRequestData request;
+  private final boolean splitsBatches;
   private final Map<String, Writer> writersByToken = new HashMap<>();
   private final Map<TopicPartition, Lane> lanes = new LinkedHashMap<>();
 
   /** The program or one of its requests, and the label of what it sends now. */
   private record Writer(Peer peer, Zone zone) {}
 
-  /** A partition's batch, in the pieces that are still to go, and the answer so far. */
-  private static final class Lane {
-    final Deque<MemoryRecords> pieces = new ArrayDeque<>();
-    @Nullable PartitionProduceResponse answer;
-    long stored;
-
-    /** What to send next, each time that the batch is too large for its topic. */
-    final Deque<Supplier<List<MemoryRecords>>> smaller = new ArrayDeque<>();
-
-    void answered(PartitionProduceResponse piece) {
-      MemoryRecords sent = pieces.remove();
-      if (piece.errorCode() == Errors.MESSAGE_TOO_LARGE.code()
-          && pieces.isEmpty()
-          && !smaller.isEmpty()) {
-        pieces.addAll(smaller.remove().get());
-        return;
-      }
-      smaller.clear();
-      if (answer == null || piece.errorCode() != Errors.NONE.code()) {
-        answer = piece;
-      } else if (piece.baseOffset() != answer.baseOffset() + stored) {
-        answer.setBaseOffset(ProduceResponse.INVALID_OFFSET); // Another producer came in between.
-      }
-      stored += requireNonNull(sent.firstBatch().countOrNull());
-      if (piece.errorCode() != Errors.NONE.code()) {
-        pieces.clear();
-      }
-    }
-
-    void fail(
-        int partition,
-        Errors error,
-        @Nullable String message,
-        List<BatchIndexAndErrorMessage> culprits) {
-      pieces.clear();
-      answer =
-          new PartitionProduceResponse()
-              .setIndex(partition)
-              .setBaseOffset(ProduceResponse.INVALID_OFFSET)
-              .setErrorCode(error.code())
-              .setErrorMessage(message)
-              .setRecordErrors(culprits);
-    }
-  }
-
-  Produce(KafkaProxy proxy, ProduceRequestData request) {
+  /**
+   * @param splitsBatches whether the client halves a batch when it is asked to
+   */
+  Produce(KafkaProxy proxy, ProduceRequestData request, boolean splitsBatches) {
     this.proxy = proxy;
     this.gate = proxy.guard.gate();
     this.request = request;
+    this.splitsBatches = splitsBatches && request.acks() != 0;
     for (TopicProduceData topic : request.topicData()) {
-      for (PartitionProduceData partition : topic.partitionData()) {
-        Lane lane = new Lane();
-        lanes.put(new TopicPartition(topic.name(), partition.index()), lane);
+      for (PartitionProduceData data : topic.partitionData()) {
+        var partition = new TopicPartition(topic.name(), data.index());
+        Lane lane = new Lane(data.index());
+        lanes.put(partition, lane);
         try {
-          for (RecordBatch batch : ((MemoryRecords) partition.records()).batches()) {
-            label(proxy.guard.topic(topic.name()), partition.index(), batch, lane);
+          for (RecordBatch batch : ((MemoryRecords) data.records()).batches()) {
+            batch.ensureValid();
+            take(partition, batch, lane);
           }
-        } catch (BlockedException blocked) {
-          lane.fail(partition.index(), Errors.POLICY_VIOLATION, blocked.getMessage(), List.of());
         } catch (InvalidRecordException | CorruptRecordException invalid) {
-          lane.fail(
-              partition.index(), Errors.forException(invalid), invalid.getMessage(), List.of());
+          lane.fail(Errors.forException(invalid), invalid.getMessage());
         }
       }
     }
   }
 
-  /**
-   * An idempotent producer's batch stays whole, since brokers know only five as repeats. If it is
-   * too large even packed, it is its client's to split.
-   */
-  private void label(Topic topic, int partition, RecordBatch batch, Lane lane) {
-    batch.ensureValid();
+  /** Decides what becomes of a batch. A rejected record costs the others only in a transaction. */
+  private void take(TopicPartition partition, RecordBatch batch, Lane lane) {
+    Sequences.Series series = proxy.sequences.of(partition, batch);
+    if (series != null && series.overtakes(batch)) {
+      lane.fail(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, "an earlier batch is being split");
+      return;
+    }
     List<Record> records = ImmutableList.copyOf(batch);
     MemoryRecordsBuilder labelled =
         Batches.like(
@@ -148,43 +96,53 @@ final class Produce {
             batch.sizeInBytes(),
             Compression.of(batch.compressionType()).build(),
             batch.baseSequence());
-    Map<Integer, Denial> denied = new LinkedHashMap<>();
-    for (int i = 0; i < records.size(); i++) {
-      Denial denial = append(topic, records.get(i), labelled);
-      if (denial != null) {
-        denied.put(i, denial);
+    Map<Integer, Rejection> rejected = label(partition, records, labelled);
+    if (rejected.size() == records.size()
+        || (batch.isTransactional() && !rejected.isEmpty())
+        || (series != null && series.mayDiffer(batch, rejected.keySet()))) {
+      lane.reject(rejected, records.size());
+    } else if (!rejected.isEmpty()
+        && splitsBatches
+        && proxy.splits.ask(partition, records, rejected)) {
+      if (series != null) {
+        series.splits(batch);
       }
-    }
-    if (denied.isEmpty()) {
-      MemoryRecords whole = Batches.packedIfOver(LABELLED_BYTES, labelled.build());
-      lane.pieces.add(whole);
-      if (!whole.firstBatch().isCompressed()) {
-        lane.smaller.add(() -> List.of(Batches.packedIfOver(0, whole)));
-      }
-      int parts = 1 + whole.sizeInBytes() / BATCH_BYTES;
-      if (parts > 1 && !batch.hasProducerId()) {
-        lane.smaller.add(() -> Batches.split(whole.firstBatch(), parts, BATCH_BYTES));
-      }
+      lane.fail(Errors.MESSAGE_TOO_LARGE, "the sidecar needs this batch's records apart");
       return;
+    } else {
+      if (series != null) {
+        series.sends(batch, rejected.keySet());
+      }
+      lane.store(labelled.build(), rejected);
     }
-    List<BatchIndexAndErrorMessage> culprits = new ArrayList<>();
-    denied.forEach(
-        (index, denial) -> {
-          FlowException outcome = denial.await();
-          if (!(outcome instanceof BlockedException)) {
-            throw outcome;
-          }
-          culprits.add(
-              new BatchIndexAndErrorMessage()
-                  .setBatchIndex(index)
-                  .setBatchIndexErrorMessage(outcome.getMessage()));
-        });
-    // Clients that are given several culprits call them invalid, so those are named only if needed.
-    lane.fail(
-        partition,
-        Errors.POLICY_VIOLATION,
-        culprits.get(0).batchIndexErrorMessage(),
-        culprits.size() < records.size() ? culprits : List.of());
+    proxy.splits.forget(partition, records, rejected);
+  }
+
+  /** Appends the records that may be stored, and gives the others by their index. */
+  private Map<Integer, Rejection> label(
+      TopicPartition partition, List<Record> records, MemoryRecordsBuilder to) {
+    Topic topic = proxy.guard.topic(partition.topic());
+    Map<Integer, Rejection> rejected = new TreeMap<>();
+    Map<Integer, Denial> denied = new HashMap<>();
+    for (int i = 0; i < records.size(); i++) {
+      Rejection earlier = splitsBatches ? proxy.splits.earlier(partition, records.get(i)) : null;
+      if (earlier != null) {
+        rejected.put(i, earlier);
+        continue;
+      }
+      try {
+        Denial denial = append(topic, records.get(i), to);
+        if (denial != null) {
+          denied.put(i, denial);
+        }
+      } catch (BlockedException blocked) {
+        rejected.put(i, Rejection.of(blocked));
+      } catch (InvalidRecordException invalid) {
+        rejected.put(i, new Rejection(Errors.INVALID_RECORD, String.valueOf(invalid.getMessage())));
+      }
+    }
+    denied.forEach((index, denial) -> rejected.put(index, Rejection.of(denial.await())));
+    return rejected;
   }
 
   private Writer writer(String token, Topic topic) {
@@ -243,9 +201,7 @@ final class Produce {
                 .computeIfAbsent(
                     partition.topic(), name -> new TopicProduceResponse().setName(name))
                 .partitionResponses()
-                .add(
-                    requireNonNull(lane.answer)
-                        .setCurrentLeader(new ProduceResponseData.LeaderIdAndEpoch())));
+                .add(lane.answer().setCurrentLeader(new ProduceResponseData.LeaderIdAndEpoch())));
     ProduceResponseData response = new ProduceResponseData();
     response.responses().addAll(topics.values());
     return response;
@@ -255,14 +211,14 @@ final class Produce {
     Map<String, TopicProduceData> topics = new LinkedHashMap<>();
     lanes.forEach(
         (partition, lane) -> {
-          if (!lane.pieces.isEmpty()) {
+          if (lane.next() != null) {
             topics
                 .computeIfAbsent(partition.topic(), name -> new TopicProduceData().setName(name))
                 .partitionData()
                 .add(
                     new PartitionProduceData()
                         .setIndex(partition.partition())
-                        .setRecords(lane.pieces.peek()));
+                        .setRecords(lane.next()));
           }
         });
     var round =
