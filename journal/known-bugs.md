@@ -64,7 +64,7 @@ A model checked each name against the known issues and its journal page, and tha
 | [K58](bugs/K58.md) | Open | Partly mended. `UnwitnessedLossesTest`. |
 | [rollback-outruns-writer](bugs/unseen-rollbacks.md) | Open | No test under this name. |
 | [two-entries-one-peer](bugs/two-entries-one-peer.md) | Open | Partly mended. `PeerLabelsTest`. |
-| [policy-on-empty-roots-wins](bugs/policy-on-empty-roots-wins.md) | Open | Partly mended. `UnwitnessedLossesTest`. |
+| [policy-on-empty-roots-wins](bugs/policy-on-empty-roots-wins.md) | Fixed | `FoundingTest`, `EmptyRootsWinTest`. |
 | [copy-follows-other-member](bugs/copy-follows-other-member.md) | Open | Partly mended. Listed as indirect-copy-follows-other-member. `MembersOpenBugsTest`. |
 | [erasure-leaves-copies](bugs/erasure-leaves-copies.md) | Open | Partly mended. `ErasedRecordsTest`. |
 | [id-hashes-collide](bugs/id-hashes-collide.md) | Open | Partly mended. `ConsentOpenBugsTest`. |

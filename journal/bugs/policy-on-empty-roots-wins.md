@@ -13,7 +13,7 @@ The operator restarts all roots on their real folders, or resumes, which chooses
 
 **A wrong guess.** The first test put the real folders back one at a time, and got no lease: a warden keeps the lineage that it first heard. So the advice is to restart all together.
 
-**Left.** Until a real disk is back, nothing tells a second control plane from a first. `UnwitnessedLossesTest` is expected to fail.
+**The rest.** Until a real disk was back, nothing told a second control plane from a first. Now empty roots wait for [an admin's order](../explicit-founding.md), and `FoundingTest` has taken the place of the expected failure.
 
 **Cost.** One disk of a former control plane stops leases until a resume, and a cold start until its folder is moved away.
 

@@ -341,6 +341,7 @@ class AdminApiTest {
                     "SetCellState",
                     "Revoke",
                     "AddRoots",
+                    "Found",
                     "Consents/Stamp",
                     "Consents/Before",
                     "Consents/Change",

@@ -20,7 +20,7 @@ class ChoicesOfANewPlaneTest extends Restores {
         Plane.wipe(plane.folder(root));
       }
       plane.roots.forEach(plane::start);
-      plane.awaitWhole();
+      plane.found();
       AdminClient admin = plane.client(Role.ADMIN, "admin");
       String optOut = TEXT.formatted(", consent: {ads: opt_out}");
       for (String earlier : List.of("", ", consent: {ads: opt_in}")) {

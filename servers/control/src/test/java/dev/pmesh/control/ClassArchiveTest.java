@@ -58,6 +58,7 @@ class ClassArchiveTest {
       node.kill();
       Plane.wipe(home);
       node.start();
+      admin.found();
       assertThat(admin.policy().version()).isZero();
     }
   }

@@ -137,7 +137,7 @@ class ConsentPlaneTest extends FenceFaults {
       Plane.wipe(plane.folder(root));
     }
     plane.roots.forEach(plane::start);
-    plane.awaitWhole();
+    plane.found();
     assertThatThrownBy(() -> plane.admin.apply(CONSENTING))
         .hasMessageContaining("pmesh consent import");
     plane.admin.commit(CONSENTING.replace("opt_out", "opt_in"));

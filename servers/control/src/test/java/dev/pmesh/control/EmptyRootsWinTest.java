@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Roots came up on empty folders by mistake, and were given a policy. */
+/** Roots came up on empty folders by mistake, and were told to found and given a policy. */
 class EmptyRootsWinTest extends Restores {
   @Test
   void aRootOnItsRealDiskStopsRootsThatCameUpEmptyAndGotAPolicy() throws Exception {
@@ -63,7 +63,7 @@ class EmptyRootsWinTest extends Restores {
     await().atMost(Plane.LONG).until(() -> plane.status("c2").getAsRoot().getVersion() == 1);
     plane.roots.forEach(root -> plane.node(root).kill());
     plane.roots.forEach(root -> plane.start(root, dir.resolve("empty-" + root), List.of()));
-    plane.awaitWhole();
+    plane.found();
     plane.admin.apply(Policies.LOOSE);
 
     plane.node("c2").kill();

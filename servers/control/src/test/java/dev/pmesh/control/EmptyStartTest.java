@@ -29,7 +29,7 @@ class EmptyStartTest extends Restores {
         Plane.wipe(plane.folder(root));
       }
       plane.roots.forEach(plane::start);
-      plane.awaitWhole();
+      plane.found();
       plane.admin.apply(TIGHT);
       assertThat(Policies.send(old, "ads")).isEqualTo(Outcome.REFUSED);
       assertThat(verdict(plane.enforcer("gateway"), "ranker")).isEqualTo(Outcome.ALLOWED);
@@ -42,7 +42,7 @@ class EmptyStartTest extends Restores {
       plane.admin.apply(TIGHT);
       plane.roots.forEach(root -> plane.node(root).kill());
       plane.roots.forEach(root -> plane.start(root, dir.resolve("empty-" + root), List.of()));
-      plane.awaitWhole();
+      plane.found();
 
       for (String root : plane.roots) {
         plane.node(root).kill();

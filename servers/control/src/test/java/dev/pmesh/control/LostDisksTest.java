@@ -26,6 +26,7 @@ class LostDisksTest extends Restores {
           plane.own(
               new AdminClient(
                   plane.credentials(Role.ADMIN, "admin"), List.of(address), Plane.LONG));
+      admin.found();
       admin.commit(Policies.LOOSE);
       root.kill();
       root = plane.startAlone("lone", address);

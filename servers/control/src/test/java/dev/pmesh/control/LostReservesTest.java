@@ -54,6 +54,7 @@ class LostReservesTest extends Restores {
         plane.relocate(root);
       }
       plane.roots.forEach(plane::start);
+      plane.found();
       plane.client(Role.ADMIN, "admin").apply(TIGHT);
       long acknowledged = System.nanoTime();
 
@@ -86,7 +87,7 @@ class LostReservesTest extends Restores {
       FenceFaults.awaitReserve(registry);
       assertThat(Policies.send(old, "ads")).isEqualTo(Outcome.ALLOWED);
       plane.roots.forEach(plane::start);
-      plane.awaitWhole();
+      plane.found();
 
       plane.admin.commit(TIGHT);
 

@@ -47,7 +47,8 @@ class OpenBugsTest {
       for (String root : plane.roots) {
         Plane.wipe(plane.folder(root).resolve("root"));
       }
-      startAll(plane);
+      plane.roots.forEach(plane::start);
+      plane.found();
       plane.admin.apply(TIGHT.replace("religion", "health"));
 
       plane.admin.apply(
@@ -71,11 +72,6 @@ class OpenBugsTest {
         }
       }
     }
-  }
-
-  private static void startAll(Plane plane) {
-    plane.roots.forEach(plane::start);
-    plane.awaitWhole();
   }
 
   private static AuditId block(Enforcer enforcer) {

@@ -111,6 +111,11 @@ final class Plane implements AutoCloseable {
     nodes.put(name, own(Child.start(launch, FirstUse.handDown(own))));
   }
 
+  /** Has roots that were started on empty folders found a new control plane. */
+  void found() {
+    client(Role.ADMIN, "admin").found();
+  }
+
   /** Starts a root that can be called, but has no way to the other roots. */
   void startCutOff(String name) {
     Map<String, String> real = Map.copyOf(addresses);

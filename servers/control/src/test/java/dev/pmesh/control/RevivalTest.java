@@ -25,7 +25,7 @@ class RevivalTest extends Restores {
       Plane.wipe(plane.folder("c0"));
       Plane.wipe(plane.folder("c1"));
       plane.roots.forEach(plane::start);
-      plane.awaitWhole();
+      plane.found();
 
       plane.roots.forEach(root -> plane.node(root).kill());
       startFrom(plane, restore);

@@ -77,8 +77,9 @@ class RevokedNodeTest extends Restores {
       String address = "127.0.0.1:" + Ports.free();
       plane.startAlone("taken", address);
       Credentials admin = plane.credentials(Role.ADMIN, "admin");
-      assertThat(plane.own(new AdminClient(admin, List.of(address), Plane.LONG)).version())
-          .isZero();
+      AdminClient atStolen = plane.own(new AdminClient(admin, List.of(address), Plane.LONG));
+      atStolen.found();
+      assertThat(atStolen.version()).isZero();
       plane.admin.revoke(RevocationLists.of(stolen.certificate()), Set.of(), step -> {});
 
       List<String> given = List.of(address, plane.address("c1"), plane.address("c2"));

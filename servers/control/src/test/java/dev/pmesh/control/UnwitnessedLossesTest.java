@@ -44,15 +44,6 @@ class UnwitnessedLossesTest extends Restores {
         Outcome toAds = verdict(gateway, "ads");
         ExpectedFailure.of("K58", () -> assertThat(toAds).isEqualTo(Outcome.BLOCKED));
       }
-
-      killAll(plane);
-      for (String root : plane.roots) {
-        Plane.wipe(plane.folder(root));
-      }
-      startFrom(plane, List.of());
-      AdminClient admin = plane.client(Role.ADMIN, "admin");
-      Throwable refusal = catchThrowable(() -> admin.commit(Policies.LOOSE));
-      ExpectedFailure.of("policy-on-empty-roots-wins", () -> assertThat(refusal).isNotNull());
     }
   }
 

@@ -110,6 +110,9 @@ public final class Cluster implements AutoCloseable {
 
   /** As {@link #awaitReady()}, and tells of each broker that waits for an operator, and why. */
   public void awaitReady(Consumer<String> held) {
+    if (folder.isUnfounded()) {
+      founding().tell();
+    }
     for (Place place : places(Kind.DATABASE)) {
       topology.copies(place.group()).ifPresent(shard -> awaitServing(place, shard));
     }
@@ -130,6 +133,20 @@ public final class Cluster implements AutoCloseable {
         brokers.awaitReady(topology.group(Kind.BROKER, queue).size(), START_LIMIT);
       }
     }
+  }
+
+  /**
+   * Whether all roots have lost their data, and wait to be restored or told to found anew. The
+   * stores then wait too, so ask this before {@link #awaitReady}.
+   */
+  public boolean rootsAreLost() {
+    return !folder.isUnfounded() && founding().hasLostAll();
+  }
+
+  private Founding founding() {
+    List<Place> own = topology.roots().stream().filter(places::contains).toList();
+    own.forEach(root -> child(root).await("listening", START_LIMIT, () -> up(root)));
+    return new Founding(folder, own);
   }
 
   private Stream<String> whyBrokersAreHeld() {

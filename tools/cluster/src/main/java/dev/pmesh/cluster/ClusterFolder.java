@@ -121,6 +121,7 @@ public record ClusterFolder(Path dir) {
       Files.createDirectories(dir);
       if (!hasTopology()) {
         Files.write(newMark(), new byte[0]);
+        Files.write(unfoundedMark(), new byte[0]);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -139,8 +140,26 @@ public record ClusterFolder(Path dir) {
   }
 
   void noteDatabasesMade() {
+    remove(newMark());
+  }
+
+  /** Whether its roots have never been told to found a control plane. */
+  boolean isUnfounded() {
+    return Files.exists(unfoundedMark());
+  }
+
+  void noteFounded() {
+    remove(unfoundedMark());
+  }
+
+  /** Not the mark of the databases, which an operator may put back to get an empty one. */
+  private Path unfoundedMark() {
+    return dir.resolve("unfounded");
+  }
+
+  private void remove(Path mark) {
     try (FileChannel folder = FileChannel.open(dir)) {
-      Files.deleteIfExists(newMark());
+      Files.deleteIfExists(mark);
       folder.force(true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -11,6 +11,7 @@ import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Failover;
+import dev.pmesh.protocol.internal.link.Founders;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
 import dev.pmesh.protocol.internal.link.Revoked;
@@ -118,6 +119,47 @@ public final class AdminClient implements AutoCloseable {
             });
     this.rootAddresses = given;
     this.patience = patience;
+  }
+
+  /**
+   * Has roots that run on empty folders found a new control plane, and returns once all serve. It
+   * fails with ALREADY_EXISTS, and tells none of them, if one has a policy.
+   */
+  public void found() {
+    call(
+        SLOW,
+        admin -> {
+          ClusterStatus status = admin.status(NOTHING);
+          for (NodeStatus node : status.getNodesList()) {
+            if (status.getVersion() > 0 || node.getRoot().getDisk().getVersion() > 0) {
+              throw Status.ALREADY_EXISTS
+                  .withDescription("the roots have a control plane's policy, so none is founded")
+                  .asRuntimeException();
+            }
+          }
+          // Until the roots serve, a status lists no other nodes.
+          List<NodeStatus> waiting =
+              status.getNodesList().stream()
+                  .filter(node -> node.hasRoot() || status.getDirectory().getRevision() == 0)
+                  .filter(node -> node.getRoot().getPhase() != RootReport.Phase.MEMBER)
+                  .toList();
+          if (waiting.isEmpty()) {
+            return status;
+          }
+          for (NodeStatus node : waiting) {
+            if (!node.getReachable()) {
+              throw Status.UNAVAILABLE
+                  .withDescription(
+                      "founding needs all roots, and %s does not answer"
+                          .formatted(node.getNode().getName()))
+                  .asRuntimeException();
+            }
+          }
+          waiting.forEach(root -> Founders.tell(channels, root.getNode().getAddress(), ONE_ROUND));
+          throw Status.UNAVAILABLE
+              .withDescription("the roots are told to found, but not all serve yet")
+              .asRuntimeException();
+        });
   }
 
   /** Commits a policy over whatever version is current, and returns once it is fenced. */

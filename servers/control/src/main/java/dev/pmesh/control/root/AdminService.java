@@ -53,11 +53,18 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private final PolicyDesk desk;
   private final CopyDesk copies;
   private final RootList roots;
+  private final FoundingOrder order;
   private final Survey survey;
   private final Channels channels;
 
   AdminService(
-      Consensus consensus, PolicyDesk desk, CopyDesk copies, RootList roots, Channels channels) {
+      Consensus consensus,
+      PolicyDesk desk,
+      CopyDesk copies,
+      RootList roots,
+      FoundingOrder order,
+      Channels channels) {
+    this.order = order;
     this.roots = roots;
     this.copies = copies;
     this.consensus = consensus;
@@ -65,6 +72,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     this.desk = desk;
     this.survey = new Survey(channels, roots::all);
     this.channels = channels;
+  }
+
+  @Override
+  public void found(Empty request, StreamObserver<Empty> out) {
+    Replies.none(out, order::give);
   }
 
   @Override

@@ -113,7 +113,7 @@ final class Consensus {
   static IOException notMember() {
     return new IOException(
         "this root has not been admitted since it started; that takes a running majority of the"
-            + " other roots, or all roots together");
+            + " other roots, or all roots together, and on empty folders 'pmesh control found'");
   }
 
   private Incarnation member() throws IOException {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a root, from waiting to being a member. Only the root's own thread changes it. */
@@ -34,6 +35,7 @@ final class Incarnation {
   private final Granting granting;
   private final RootState remains;
   private final Duration longestTerm;
+  private final BooleanSupplier toldToFound;
   private final Map<String, Farewell> farewells = new ConcurrentSkipListMap<>();
   private long pledgedAt;
   private Farewells.Ending ending = Farewells.Ending.NONE;
@@ -47,7 +49,9 @@ final class Incarnation {
       RootDisk disk,
       Channels channels,
       Granting granting,
-      Duration longestTerm) {
+      Duration longestTerm,
+      BooleanSupplier toldToFound) {
+    this.toldToFound = toldToFound;
     this.longestTerm = longestTerm;
     this.report = waiting;
     this.remains = remains;
@@ -62,6 +66,7 @@ final class Incarnation {
 
   RootReport report() {
     RootReport.Builder now = report.toBuilder().addAllFarewells(farewells.values());
+    now.setToldToFound(toldToFound.getAsBoolean());
     now.setLeader(replica().map(Replica::isLeader).orElse(false));
     if (now.getPhase() == Phase.MEMBER) {
       now.setRoster(granting.roster()).setClear(granting.clear());

@@ -18,6 +18,7 @@ import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Founders;
 import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
@@ -65,6 +66,7 @@ public final class RootNode implements Closeable {
   private final CompilerWarmUp rehearsal = new CompilerWarmUp(compiler);
   private final Semaphore news = new Semaphore(0);
   private final Thread thread = new Thread(this::run, "pmesh-root");
+  private final FoundingOrder order = new FoundingOrder(() -> this.current, news::release);
   private final Consensus consensus;
   private final Pulse pulse;
   private final WitnessService witness;
@@ -77,6 +79,7 @@ public final class RootNode implements Closeable {
   private long seatedAt;
   private boolean firstUse;
   private boolean toldOfEmptyRoots;
+  private boolean askedForAnOrder;
   private volatile Incarnation current;
   private volatile boolean running = true;
   private volatile boolean settled;
@@ -129,7 +132,7 @@ public final class RootNode implements Closeable {
               unsettle();
             },
             roots),
-        new AdminService(consensus, desk, copies, roots, channels),
+        new AdminService(consensus, desk, copies, roots, order, channels),
         new ConsentService(
             consensus, choices, new ConsentFence(consensus, survey, channels), members),
         witness,
@@ -267,6 +270,10 @@ public final class RootNode implements Closeable {
           "Root {} waits, as the roots' folders are of two control planes. If some came up empty by mistake, restart all together on their real folders. Otherwise move the older plane's folders away.",
           config.name());
     }
+    if (!askedForAnOrder && membership.awaitsOrder()) {
+      askedForAnOrder = true;
+      LOG.warn("Root {} waits. {}", config.name(), Founders.ADVICE);
+    }
     switch (action) {
       case WAIT -> {}
       case PLEDGE -> current.pledge(membership.founding().orElseThrow());
@@ -306,7 +313,7 @@ public final class RootNode implements Closeable {
 
   private void serve() throws IOException {
     firstUse = false;
-    current.serve();
+    order.serve();
     seatedAt = Rosters.seatedAt(report());
     if (config.restore() != null && !current.ledger().orElseThrow().view().suspended()) {
       LOG.warn(
@@ -352,7 +359,7 @@ public final class RootNode implements Closeable {
     if (remains.position().getUnreadable() && remains.position().getVersion() == 0) {
       LOG.error(
           "Root {} cannot read its state. Unless another root has it, start this one with --restore,"
-              + " or move its folder away to found a new control plane",
+              + " or move its folder away and run 'pmesh control found'",
           config.name());
     }
     RootReport.Builder report =
@@ -371,7 +378,13 @@ public final class RootNode implements Closeable {
         .setAddress(config.address())
         .setIncarnation(RandomIds.draw());
     return new Incarnation(
-        report.build(), remains.state(), disk, channels, granting, config.longestTerm());
+        report.build(),
+        remains.state(),
+        disk,
+        channels,
+        granting,
+        config.longestTerm(),
+        order::isGiven);
   }
 
   private static String hex(Seat seat) {

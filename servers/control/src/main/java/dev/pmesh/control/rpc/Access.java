@@ -57,6 +57,7 @@ public final class Access implements ServerInterceptor {
           entry("Consents/Complete", Set.of(ADMIN)),
           entry("Consents/InForce", Set.of(ADMIN)),
           entry("Consents/Show", EnumSet.of(ADMIN, SERVICE, AUDITOR)),
+          entry("Admin/Found", Set.of(ADMIN)),
           entry("Admin/Commit", Set.of(ADMIN)),
           entry("Admin/Shadow", Set.of(ADMIN)),
           entry("Admin/SetCellState", Set.of(ADMIN)),

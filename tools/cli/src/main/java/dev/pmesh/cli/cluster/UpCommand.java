@@ -12,6 +12,7 @@ import dev.pmesh.cluster.Topology;
 import dev.pmesh.console.LoginLinks;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.internal.link.Founders;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.CommitRequest;
 import io.grpc.Status;
@@ -84,6 +85,12 @@ public final class UpCommand implements Subcommand {
       nodes.recordProcesses();
       output.note("Starting " + nodes.places().size() + " nodes in " + folder.dir());
       nodes.start();
+      if (nodes.rootsAreLost()) {
+        // They can be told to found only while they run.
+        nodes.detach();
+        output.note("The nodes run, but the roots wait. " + Founders.ADVICE);
+        return FAILED;
+      }
       nodes.awaitReady(output::note);
       if (!fresh && topology.shape().hosts().size() == 1) {
         migrate(folder);

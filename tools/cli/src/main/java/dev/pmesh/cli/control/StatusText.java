@@ -1,5 +1,6 @@
 package dev.pmesh.cli.control;
 
+import dev.pmesh.protocol.internal.link.Founders;
 import dev.pmesh.protocol.wire.AuditStatus;
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.ClusterStatus;
@@ -156,6 +157,9 @@ final class StatusText {
   }
 
   private static String headline(ClusterStatus status) {
+    if (Founders.areWaiting(status)) {
+      return Founders.ADVICE;
+    }
     if (status.getDirectory().getRevision() == 0) {
       return "The root that answered has not been admitted yet, so it knows no policy.";
     }

@@ -1,13 +1,18 @@
 package dev.pmesh.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.cli.Main;
 import dev.pmesh.cli.Pmesh;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.Detached;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Jvm;
+import dev.pmesh.local.Launch;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
 import java.io.IOException;
@@ -15,6 +20,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +106,40 @@ class UpDownTest {
 
     assertThat(pmesh(1, "up", "--policy", policy)).contains("--resume");
     assertThat(pmesh(1, "status")).contains("Suspended");
+  }
+
+  @Test
+  void upFoundsAControlPlaneOnlyForANewFolder() throws Exception {
+    String policy = Files.writeString(dir.resolve("policy.yaml"), POLICY).toString();
+    String shape = "{\"queues\": 0, \"shards\": 0}";
+    String topology = Files.writeString(dir.resolve("shape.json"), shape).toString();
+    // By another process, so that this one has no proof of a first use.
+    Path authority = dir.resolve("ca");
+    Launch issue =
+        Jvm.launch(
+            "cert",
+            dir,
+            256,
+            List.of(),
+            Main.class.getName(),
+            List.of("cert", "admin", "ada", dir + "/ada", "--authority", authority.toString()));
+    try (Child child = Child.start(issue)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> !child.alive());
+    }
+    pmesh(0, "up", "--topology", topology, "--authority", authority.toString());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(() -> assertThat(pmesh(0, "status")).contains("No policy has been"));
+    pmesh(0, "down");
+    Files.move(dir.resolve("cluster/nodes"), dir.resolve("unmounted"));
+    // This one asks for an empty database, and for nothing else.
+    Files.createFile(dir.resolve("cluster/new"));
+
+    assertThat(pmesh(1, "up", "--policy", policy)).contains("pmesh control found");
+    assertThat(pmesh(1, "status")).contains("--restore", "pmesh control found");
+    assertThat(pmesh(0, "control", "found")).contains("The roots serve");
+    assertThat(pmesh(0, "policy", "history")).doesNotContain("admin");
   }
 
   private String pmesh(int expectedCode, String... args) {

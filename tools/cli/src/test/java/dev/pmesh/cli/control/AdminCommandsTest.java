@@ -141,6 +141,7 @@ public class AdminCommandsTest {
 
     try (ControlNode node = ControlNode.start(loneRoot(), own);
         var client = new AdminClient(admin, List.of(address))) {
+      pmesh(0, "control", "found");
       assertThat(pmesh(0, "control", "revoke", "--serial=1", signer).err())
           .contains("--intermediates-listed");
       Revocations unsigned = client.directory().getRevoked();

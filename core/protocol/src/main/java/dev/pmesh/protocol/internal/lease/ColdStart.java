@@ -97,6 +97,18 @@ public final class ColdStart {
     return from.getRoots() > 0 && neverFounded ? Math.min(roots, from.getRoots()) : roots;
   }
 
+  /** A proof of first use is an order too: its giver has just made the authority for this. */
+  private static boolean mayFound(RootReport root) {
+    return root.getToldToFound() || root.getFirstUse();
+  }
+
+  /** Whether all that these roots lack for a new control plane is an admin's order. */
+  public static boolean awaitsOrder(int roots, Collection<RootReport> reports) {
+    List<RootReport> told =
+        reports.stream().map(root -> root.toBuilder().setToldToFound(true).build()).toList();
+    return !reports.isEmpty() && plan(roots, reports).isEmpty() && plan(roots, told).isPresent();
+  }
+
   /** So many logs that each commit is on two of them. */
   static int quorum(int roots) {
     return roots - Rosters.majority(roots) + 2;
@@ -132,6 +144,10 @@ public final class ColdStart {
     boolean lossy = witnesses < Rosters.majority(lastSize(roots, from, founders));
     if (lossy && from.getVersion() == 0 && disks.stream().anyMatch(DiskPosition::getUnreadable)) {
       // This would found a new control plane over one that may only need its backup.
+      return Optional.empty();
+    }
+    if (lossy && from.getVersion() == 0 && !founders.stream().allMatch(ColdStart::mayFound)) {
+      // Disks that were lost look just like new ones.
       return Optional.empty();
     }
     // A founding that was cut short may have left its seed on a root that is not heard now. Its

@@ -128,6 +128,11 @@ public final class Membership {
         && ColdStart.areRivals(all().stream().map(RootReport::getDisk).toList());
   }
 
+  /** See {@link ColdStart#awaitsOrder}. */
+  public boolean awaitsOrder() {
+    return ColdStart.awaitsOrder(roots, all());
+  }
+
   private Action whileFree() {
     if (leader().isPresent()) {
       return hasMoreThanTheGroup() ? Action.WAIT : Action.JOIN;

@@ -26,6 +26,26 @@ class ColdStartTest {
   }
 
   @Test
+  void emptyRootsFoundOnlyOnceEachIsTold() {
+    List<RootReport> waiting = List.of(empty("a"), empty("b"), untold(empty("c")));
+    assertThat(ColdStart.plan(3, waiting)).isEmpty();
+    assertThat(ColdStart.awaitsOrder(3, waiting)).isTrue();
+    assertThat(plan(3, empty("a"), empty("b"), empty("c"))).isPresent();
+    assertThat(plan(3, empty("a"), empty("b"))).isEmpty();
+    assertThat(plan(1, untold(empty("a")))).isEmpty();
+    // One disk of a control plane with no policy proves no more than none.
+    RootReport blank = untold(log("a", 8, 9, 0));
+    RootReport c = untold(empty("c"));
+    assertThat(plan(3, blank, untold(empty("b")), c)).isEmpty();
+    assertThat(plan(3, blank, untold(log("b", 8, 9, 0)), c)).isPresent();
+    assertThat(plan(3, untold(backup("a", 2, 5)), untold(empty("b")), c)).isPresent();
+  }
+
+  private static RootReport untold(RootReport root) {
+    return root.toBuilder().clearToldToFound().build();
+  }
+
+  @Test
   void aCopiedDiskVouchesForNothing() {
     assertThat(plan(3, copy("a"), disk("b"), disk("c")).orElseThrow().getLossy()).isFalse();
     assertThat(plan(3, copy("a"), copy("b"), disk("c")).orElseThrow().getLossy()).isTrue();
@@ -225,7 +245,7 @@ class ColdStartTest {
   }
 
   private static RootReport empty(String name) {
-    RootReport.Builder report = RootReport.newBuilder();
+    RootReport.Builder report = RootReport.newBuilder().setToldToFound(true);
     report.getSeatBuilder().setName(name).setIncarnation(name.hashCode());
     return report.build();
   }
