@@ -1,0 +1,76 @@
+# Reserves that others co-sign
+
+**Not built yet.** This page has the design and why it was chosen. [cosigners.pml](../evidence/spec/cosigners.pml) checks its safety.
+
+## The problem
+
+[A reserve](reserves.md) lets an enforcer work for 90 s alone, so a fence waits that long for one whose machine is lost. If 1% of 1,800 instances vanish in an hour, withdrawals stand still for 37% of it.
+The aim is an acknowledgement within 6 s of the loss of any one instance, machine or availability zone, and still 75 s of work with no control plane.
+A lost machine is alone, while an outage meets everybody. So let an enforcer go on only while it can show that it is not alone.
+
+## The candidates
+
+| | An enforcer with no grant goes on | A fence passes a silent one |
+| --- | --- | --- |
+| Today | Alone | When its reserve ends |
+| Cells | Not at all. Wardens hold the reserves, and it needs two of its cell. | After a term |
+| No newer | In slices of 3 s, signed by a quorum of its *panel* of other enforcers. One signs only if it has heard of no newer edition. | Once so many of the panel have the edition that the rest are no quorum |
+| Annul | The same, but one signs until the roots annul this very reserve, which they do after a second's silence | Once so many have confirmed that |
+| **Hand over** | The same, but one always signs, with its own edition as the floor, and hands that edition over | As for *no newer* |
+
+## The comparison
+
+Commit 6fd5270e has it, as `Comparison 20`. It plays 1,800 enforcers on 150 machines in three zones, with five roots, three cells and four editions a second. One machine in twelve delays its messages by up to 300 ms.
+It has none of the production code, Raft is only a delay, an enforcer never moves to another cell or gets another panel, and an edition takes no time to send. So it ranks designs, and promises no figure. It fails on any use of a fenced edition, and none did.
+
+Each cell has the worst of 20 seeds, and in brackets how many missed the aim. "3 of 6" is quorum and panel. A machine's enforcers have their panels on the same six machines, three in each other zone, except where it says "apart".
+
+| The slowest acknowledgement, s, after losing | Today | Cells | No newer | Annul | **Hand over, 3 of 6** | The same, apart | 2 of 4 | 4 of 6 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A machine | 90 (20) | 4.0 | 4.0 | 4.0 | 4.0 | 4.0 | 4.0 | 4.0 |
+| Its link to the control plane only | 90 (20) | 4.0 | 4.0 | 4.3 | 4.0 | 3.9 | 4.0 | 4.0 |
+| A zone, with its control nodes | 90 (20) | 4.1 | 4.4 | 4.4 | 4.4 | 4.2 | 4.2 | 4.4 |
+| A zone, and a machine of another | 90 (20) | 4.1 | 90 (20) | 90 (20) | 90 (20) | 90 (20) | 90 (20) | 4.4 |
+| 8 machines at once | 90 (20) | 4.0 | 4.0 | 4.0 | 4.0 | 90 (4) | 90 (3) | 4.0 |
+| 30 at once | 90 (20) | 4.0 | 90 (17) | 90 (17) | 90 (17) | 90 (20) | 90 (20) | 90 (5) |
+
+| Enforcers that stop, %, after losing | Today | Cells | No newer | Annul | **Hand over, 3 of 6** | The same, apart | 2 of 4 | 4 of 6 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The roots | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| All control nodes at once | 0 | 100 (20) | 20 (2) | 0 | 0 | 0 | 0 | 0 |
+| All, within 2 s | 0 | 100 (20) | 24 (2) | 3.4 (5) | 0 | 0 | 0 | 0 |
+| All, within 5 s | 0 | 100 (20) | 28 (10) | 4.8 (12) | 0 | 0 | 0 | 0 |
+| Within 2 s, and 8 machines | 0 | 100 (20) | 25 (2) | 3.9 (4) | 0 | 0.1 (1) | 0 | 0.7 (4) |
+| Within 2 s, and a zone | 0 | 100 (20) | 32 (2) | 1.3 (3) | 0 | 0 | 0 | 100 (20) |
+
+- **Cells** fence best of all, and are the simplest. But wardens are the control plane, so they give up the second aim.
+- **No newer** fails under consent. With four editions a second, a control plane that dies leaves one cell an edition behind the others, and nobody signs for a quarter of the fleet.
+- **Annul** was my favourite, since it compares no editions and sends none between services. But a control plane that dies over a few seconds looks like silent enforcers to the roots that are left, and they annul the reserves that are about to be needed.
+  It first showed 6.7 s for a cut link. That was the comparison's fault, which looked for silence only on the oldest edition.
+- **Hand over** needs no new decision from the roots. A signature is a grant, and rules 1, 2 and 5 hold for it as they stand.
+- **3 of 6** survives an outage together with a zone's loss, and 4 of 6 fences through a zone's loss together with a machine's. No quorum over two zones does both. Stopped traffic is worse than a late withdrawal, and the second gap closes once panels are chosen anew.
+- **One set of machines** for a machine's panels makes 150 chances of bad luck out of 1,800.
+
+Letting a signer sign only while it has a lease itself would also pass a silent group that is not closed. It was not tried: fences would wait a slice for each step of a chain, and in an outage stops would spread the same way.
+
+## The rules
+
+The model holds in 10.6 million states, with two panels of three that overlap. Without any one of these it finds a delivery after the acknowledgement.
+
+1. The log names a reserve's panel, by incarnation. Only their signatures count, and only for that reserve (`PANEL`, `INCARNATION`, `SAME_RESERVE`).
+2. A slice counts from when it was asked for, and only with each signature's floor installed (`SENT`, `FLOOR`).
+3. A signer is clear for an edition once it has it, and its signatures with a lower floor have run out (`EXPIRY`). In calm times it has signed nothing, so its usual report says that too.
+4. One that stops in good order signs no more, and is then clear for all editions (`FAREWELL`).
+5. A fence passes a reserve once panel − quorum + 1 of its signers are clear (`BLOCKING`).
+6. A new panel is a new reserve, given only for the newest edition. The old one counts until the enforcer has dropped it, after its last slice has ended (`CURRENT`, `OLD_PANEL`, `DRAINED_DROP`).
+
+## What building it must settle
+
+Neither the model nor the comparison covers these.
+
+- **Editions pass between services.** A service's key must not be able to loosen a policy, so the roots must sign each edition, and an enforcer must keep the last few seconds of deltas. Signatures need positions too (rule 9), and a restore voids panels.
+- **Enforcers must listen,** which they do not today. A firewall would take the 75 s away in silence. So name only signers that the enforcer has reached, and with too few give a reserve with no panel, and say so in `status`.
+- **Copies of the registry** ride on the reserve, and `HeldReserve.covers` must then end with the slice.
+- **Wills** are needless only where a panel lies on other machines. A small cluster has none, and without wills its crashed service would hold a fence for 90 s where it now takes 4.5.
+- **A machine that reaches its signers but no warden** makes each fence wait a slice, until its reserve ends.
+- **Reserves from before the upgrade** have no panel, so the first fence waits them out.
