@@ -47,4 +47,21 @@ What a worker keeps after its turn, or a handler writes into a borrowed object, 
 Any rule is a function of what the program has done or could do. Take one program whose timer sends the map only if a flag is set by then, which an operator may never do. Before that moment both futures have the same code and the same history.
 A rule that commits loses the output in one, and a rule that waits never ends in the other. So this part stays open.
 
+**Refusing by default was tried next.** A handler's store into shared state would throw, and name a stage, keyed state or a declared cache as the cure. To see what that stops, a throw-away line in `Stamp.raised` at 98179f1a
+noted each place that two requests had written. Twenty labelled requests then made one everyday call of each of 14 libraries. It found the bug's `last.put`, and nothing in a handler with only its own objects.
+
+| Would be refused | Places | For |
+| --- | --- | --- |
+| Avro's message encoder and decoder | 17 | Buffers that they use again |
+| Commons Pool | 16 | Counts and times of loans |
+| libphonenumber | 4 | Metadata and patterns, loaded on demand |
+| Joda-Time | 2 | Tables of years and offsets |
+| JsonPath | 2 | Its cache of paths |
+| Bucket4j | 1 | The bucket |
+
+It noted nothing in Gson, Jackson, Resilience4j, Micrometer, Caffeine, FreeMarker, Commons Lang, or H2 behind HikariCP. Some of those have no barriers, so six is the least. A consumer could not decode Avro, and its author can change none of those places. **So the bug stays open.**
+
+To refuse only the application's own stores would spare them, and was not built. It misses a library's buffer, such as a bulk indexer's. And a loss has nothing to do with labels,
+while barriers see only labelled work, and none under `one_label`. The same handler would pass for a public record and throw for a faith.
+
 **Tests.** `BareItemsTest`, `QueuedItemsTest`, `ErrandsTest`. Kafka's `OpenBugsTest` shows the part that is open.
