@@ -116,13 +116,12 @@ public final class Choices {
     /**
      * Has all who are not treated by default. A number stands for its padded ids if they refuse.
      */
-    LongStream candidates() {
+    Stream<MemberSet> candidates() {
       return optIn
-          ? granted.keys()
+          ? Stream.of(granted)
           : Stream.concat(
-                  Stream.of(withdrawn, onceErased, padded),
-                  inherited.stream().map(Inherited::withdrawn))
-              .flatMapToLong(MemberSet::keys);
+              Stream.of(withdrawn, onceErased, padded),
+              inherited.stream().map(Inherited::withdrawn));
     }
   }
 

@@ -27,28 +27,44 @@ final class MemberSet {
   private static final long[] NO_KEYS = {0};
   private static final long[][] NO_LEAVES = filled(new long[FAN][], NO_KEYS);
 
-  static final MemberSet EMPTY = new MemberSet(filled(new long[FAN][][], NO_LEAVES), 0);
+  static final MemberSet EMPTY = new MemberSet(filled(new long[FAN][][], NO_LEAVES), 0, 0);
 
   private final long[][][] branches;
 
   /** A hash of the keys, however they came to be here. */
   final long digest;
 
-  private MemberSet(long[][][] branches, long digest) {
+  final long size;
+
+  private MemberSet(long[][][] branches, long digest, long size) {
+    this.size = size;
     this.branches = branches;
     this.digest = digest;
   }
 
   private MemberSet successor(long[][][] next) {
     long sum = digest;
+    long count = size;
     for (int branch = 0; branch < FAN; branch++) {
       for (int i = 0; i < FAN && next[branch] != branches[branch]; i++) {
         if (next[branch][i] != branches[branch][i]) {
           sum += hash(next[branch][i]) - hash(branches[branch][i]);
+          count += size(next[branch][i]) - size(branches[branch][i]);
         }
       }
     }
-    return new MemberSet(next, sum);
+    return new MemberSet(next, sum, count);
+  }
+
+  private static int size(long[] leaf) {
+    int sparse = sparseStart(leaf);
+    int size = leaf.length - sparse;
+    for (int at = 1; at < sparse; at += DENSE) {
+      for (int word = 0; word < WORDS; word++) {
+        size += Long.bitCount(leaf[at + 1 + word]);
+      }
+    }
+    return size;
   }
 
   static long hash(long... words) {

@@ -2,6 +2,7 @@ package dev.pmesh.policy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the members who allow some purposes from those who do not, by their newest choices. */
@@ -21,7 +22,7 @@ public final class Screen {
   /** Positions in {@link Consent#asked}. */
   private final int[] needed;
 
-  private volatile @Nullable Listed listed;
+  private @Nullable Listed listed;
 
   Screen(Consent consent, List<Integer> needed) {
     this.consent = consent;
@@ -57,13 +58,12 @@ public final class Screen {
    * same array until the choices change, so do not write to it. Among those who are turned away, a
    * number stands for its {@linkplain Members#unpadded padded} ids too.
    */
-  public long[] exceptions() {
+  public synchronized long[] exceptions() {
     Consent.Standing now = consent.standing();
     Listed last = listed;
     if (last == null || last.standing != now) {
       boolean usual = admitsByDefault();
-      long[] all =
-          Arrays.stream(needed).boxed().flatMapToLong(i -> now.rolls[i].candidates()).toArray();
+      long[] all = candidates(now).flatMapToLong(MemberSet::keys).toArray();
       Arrays.sort(all);
       int size = 0;
       for (long member : all) {
@@ -75,6 +75,36 @@ public final class Screen {
       listed = last;
     }
     return last.members;
+  }
+
+  /** No fewer than there are {@link #exceptions}. It lists none of them. */
+  public long mostExceptions() {
+    return candidates(consent.standing()).mapToLong(set -> set.size).sum();
+  }
+
+  /** Whether it admits every member. It lists the exceptions only if their number cannot tell. */
+  public boolean admitsAll() {
+    Choices.Roll[] rolls = consent.standing().rolls;
+    for (int purpose : needed) {
+      Choices.Roll roll = rolls[purpose];
+      if (roll.optIn()
+          || roll.withdrawn().size > 0
+          || roll.onceErased().size > roll.granted().size) {
+        return false;
+      }
+    }
+    return needed.length == 0 || exceptions().length == 0;
+  }
+
+  private Stream<MemberSet> candidates(Consent.Standing now) {
+    return Arrays.stream(needed).boxed().flatMap(i -> now.rolls[i].candidates());
+  }
+
+  /**
+   * Stands for the choices that it now goes by. It is the same object until there are newer ones.
+   */
+  public Object edition() {
+    return consent.standing();
   }
 
   /** Those of an aggregate of what has just been filtered through this screen. */

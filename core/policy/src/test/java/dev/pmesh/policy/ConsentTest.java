@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,26 @@ class ConsentTest {
     assertThat(policy.consent().isErased("2")).isFalse();
     assertThat(reaches("trainer", of(2))).isTrue();
     assertThat(reaches("ads", of(2))).isFalse();
+  }
+
+  @Test
+  void aScreenCountsItsExceptionsWithoutListingThem() {
+    Screen ads = policy.consent().screenFor(List.of("ads"));
+    Object first = ads.edition();
+    assertThat(ads.mostExceptions()).isZero();
+    choose(Choice.erase("7"));
+    assertThat(ads.admitsAll()).isFalse();
+    choose(Choice.grant("7", "ads"));
+    assertThat(ads.admitsAll()).isTrue();
+    choose(
+        IntStream.range(0, 5000)
+            .mapToObj(n -> Choice.withdraw("" + (n < 3000 ? n : 1000 * n), "ads"))
+            .toArray(Choice[]::new));
+    choose(Choice.grant("7", "ads"), Choice.grant("3000000", "ads"));
+    assertThat(ads.exceptions()).hasSize(4998);
+    assertThat(ads.mostExceptions()).as("with the one who was erased").isEqualTo(4999);
+    assertThat(ads.admitsAll()).isFalse();
+    assertThat(ads.edition()).isNotSameAs(first).isSameAs(ads.edition());
   }
 
   @Test
@@ -286,7 +307,11 @@ class ConsentTest {
       for (long key : keys) {
         assertThat(copy.of(key, "ads").orElse(null)).isEqualTo(model.get(key));
       }
-      assertThat(copy.roll("ads", true, List.of("ads")).candidates().count())
+      assertThat(
+              copy.roll("ads", true, List.of("ads"))
+                  .candidates()
+                  .flatMapToLong(MemberSet::keys)
+                  .count())
           .isEqualTo(model.values().stream().filter(Choice.Action.GRANT::equals).count());
     }
   }
