@@ -150,7 +150,7 @@ final class Dialer {
         .setProperties(new HashMap<>(settings))
         .setPipeliningLimit(Integer.MAX_VALUE)
         .setCachePreparedStatements(true)
-        .setPreparedStatementCacheMaxSize(1024)
+        .setPreparedStatementCacheMaxSize(PreparedQueries.MOST)
         .setPreparedStatementCacheSqlFilter(text -> true);
     if (source.getOptions() != null) {
       options.addProperty("options", source.getOptions());

@@ -2,11 +2,14 @@ package dev.pmesh.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.pmesh.jdbc.failover.ShardDataSource;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
 import io.vertx.pgclient.PgException;
 import io.vertx.pgclient.impl.PgConnectionImpl;
+import io.vertx.sqlclient.PreparedStatement;
 import io.vertx.sqlclient.RowSet;
 import io.vertx.sqlclient.Tuple;
 import java.net.InetSocketAddress;
@@ -14,12 +17,17 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One connection, on which statements are sent without waiting and answered in order. */
+/**
+ * One connection, on which statements are sent without waiting and answered in order. On the
+ * primary, a query that has yet to be prepared lets later ones go ahead.
+ */
 final class Pipe implements ShardDataSource.Line {
   static final String LOST = "08006";
 
@@ -63,8 +71,10 @@ final class Pipe implements ShardDataSource.Line {
 
   private final Owner owner;
   private final ArrayDeque<Sent> sent = new ArrayDeque<>();
+  private final Set<Sent> unprepared = new LinkedHashSet<>();
   private Runnable unwatch = () -> {};
   private @Nullable PgConnectionImpl connection;
+  private @Nullable PreparedQueries queries;
   private @Nullable String serverName;
   private long lastUsed = System.nanoTime();
   private boolean closed;
@@ -89,7 +99,7 @@ final class Pipe implements ShardDataSource.Line {
     var unused =
         dialer
             .dial(server, settings)
-            .compose(opened -> adopt(opened).query(first).execute())
+            .compose(opened -> adopt(opened, standby).query(first).execute())
             .onComplete(
                 (rows, failure) -> {
                   if (failure != null) {
@@ -104,8 +114,10 @@ final class Pipe implements ShardDataSource.Line {
                 });
   }
 
-  private PgConnectionImpl adopt(PgConnectionImpl opened) {
+  private PgConnectionImpl adopt(PgConnectionImpl opened, boolean standby) {
     connection = opened;
+    // A standby's reads must follow the question of how far it has replayed.
+    queries = standby ? null : new PreparedQueries(opened);
     // Without a handler, the driver would log notices, which can quote rows.
     opened.noticeHandler(notice -> unconfirmed |= Queries.UNCONFIRMED.equals(notice.getRoutine()));
     opened.exceptionHandler(this::end);
@@ -126,7 +138,7 @@ final class Pipe implements ShardDataSource.Line {
 
   /** How many statements wait for their answers. */
   int depth() {
-    return sent.size();
+    return sent.size() + unprepared.size();
   }
 
   void send(Request request) {
@@ -134,14 +146,36 @@ final class Pipe implements ShardDataSource.Line {
       request.onFailure().accept(new SQLException("the connection was lost", Request.UNSENT));
       return;
     }
-    if (sent.isEmpty()) {
+    if (depth() == 0) {
       lastUsed = System.nanoTime();
     }
     Sent one = new Sent(request);
-    sent.add(one);
     waiting = true;
-    var query = requireNonNull(connection).preparedQuery(request.text());
-    List<Tuple> runs = request.values();
+    PreparedQueries known = queries;
+    if (known == null || request.writes()) {
+      execute(one, null);
+      return;
+    }
+    unprepared.add(one);
+    var unused =
+        known
+            .of(request.text())
+            .onComplete(
+                (prepared, failure) -> {
+                  if (unprepared.remove(one) && !closed) {
+                    // The driver has a second try with the values' types, and else gives the error.
+                    execute(one, failure == null ? prepared : null);
+                  }
+                });
+  }
+
+  private void execute(Sent one, @Nullable PreparedStatement prepared) {
+    sent.add(one);
+    var query =
+        prepared != null
+            ? prepared.query()
+            : requireNonNull(connection).preparedQuery(one.request.text());
+    List<Tuple> runs = one.request.values();
     var unused =
         (runs.size() == 1 ? query.execute(runs.get(0)) : query.executeBatch(new ArrayList<>(runs)))
             .onComplete((rows, failure) -> answer(one, rows, failure));
@@ -161,7 +195,11 @@ final class Pipe implements ShardDataSource.Line {
 
     lastUsed = System.nanoTime();
     answered = true;
-    waiting = !sent.isEmpty();
+    waiting = depth() > 0;
+    if (failure != null && queries != null) {
+      // A migration may have changed its columns, or made it possible to prepare.
+      queries.forget(one.request.text());
+    }
     if (unconfirmed) {
       unconfirmed = false;
       one.fail(Failures.unknown(Queries.OUTCOME_UNKNOWN));
@@ -180,12 +218,13 @@ final class Pipe implements ShardDataSource.Line {
    * least afford a new one. Nothing is cancelled, which would show readers an unconfirmed commit.
    */
   void tick(long now, Duration idle) {
-    for (Sent one : List.copyOf(sent)) {
+    List<Sent> all = unanswered();
+    for (Sent one : all) {
       if (one.request.isLate(now)) {
         one.fail(Failures.unknown(Request.UNSENT));
       }
     }
-    Sent oldest = sent.peek();
+    Sent oldest = all.isEmpty() ? null : all.get(0);
     long patience = oldest != null && oldest.request.writes() ? COMMIT_NANOS : ANSWER_NANOS;
     if ((oldest != null ? oldest.over : !wasReady()) && now - lastUsed > patience) {
       end(Failures.late());
@@ -204,14 +243,19 @@ final class Pipe implements ShardDataSource.Line {
       hangUp(connection);
     }
     owner.ended(this, cause);
-    for (Sent one; (one = sent.poll()) != null; ) {
-      one.fail(new SQLException("the connection was lost", LOST));
-    }
+    List<Sent> all = unanswered();
+    sent.clear();
+    unprepared.clear();
+    all.forEach(one -> one.fail(new SQLException("the connection was lost", LOST)));
+  }
+
+  private List<Sent> unanswered() {
+    return ImmutableList.copyOf(Iterables.concat(sent, unprepared));
   }
 
   /** The driver's own goodbye would wait behind the statements that are under way. */
   private void hangUp(PgConnectionImpl open) {
-    if (sent.isEmpty() && wasReady()) {
+    if (depth() == 0 && wasReady()) {
       var unused = open.close();
     } else {
       var unused = Dialer.channelOf(open).pipeline().firstContext().close();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -12,6 +13,7 @@ final class SlowLink implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile int delayMillis;
+  private volatile CountDownLatch held = new CountDownLatch(0);
 
   SlowLink(int port) throws IOException {
     var unused =
@@ -33,7 +35,10 @@ final class SlowLink implements AutoCloseable {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[1 << 16];
       for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
-        Thread.sleep(slowly ? delayMillis : 0);
+        if (slowly) {
+          Thread.sleep(delayMillis);
+          held.await();
+        }
         to.getOutputStream().write(buffer, 0, count);
       }
       return true;
@@ -46,6 +51,12 @@ final class SlowLink implements AutoCloseable {
 
   void delay(int millis) {
     delayMillis = millis;
+  }
+
+  /** Passes no answer on until the result is closed. */
+  AutoCloseable hold() {
+    held = new CountDownLatch(1);
+    return held::countDown;
   }
 
   @Override
