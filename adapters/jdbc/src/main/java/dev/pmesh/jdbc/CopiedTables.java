@@ -4,7 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.pmesh.jdbc.internal.guard.OwnTables;
-import dev.pmesh.jdbc.internal.guard.Whose;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Copies;
 import dev.pmesh.jdbc.internal.store.Copies.Entry;

@@ -3,7 +3,7 @@ package dev.pmesh.jdbc;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
-import dev.pmesh.jdbc.internal.guard.Tombstones;
+import dev.pmesh.jdbc.internal.guard.plan.Tombstones;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.HighWater;

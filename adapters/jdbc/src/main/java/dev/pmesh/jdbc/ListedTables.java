@@ -1,6 +1,6 @@
 package dev.pmesh.jdbc;
 
-import dev.pmesh.jdbc.internal.guard.Whose;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Table;

@@ -9,8 +9,11 @@ import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Time;
+import java.sql.Timestamp;
 import java.sql.Types;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -135,6 +138,35 @@ class BatchTest extends OnDatabase {
     assertThat(lastWasCombined("app")).isTrue();
     assertThat(site.admin("SELECT a, f FROM t_values ORDER BY id"))
         .containsExactly("null|\\x01", "null|null");
+  }
+
+  @Test
+  void soAreTimes() throws SQLException {
+    site.create(
+        "CREATE TABLE t_values (id int PRIMARY KEY, a timestamptz, b timestamp(3), c date, d timestamp, e timestamptz, f time)");
+    List<List<?>> entries = new ArrayList<>();
+    for (String text : List.of("2024-02-29T23:59:59.999999+05:30", "-0043-03-15T00:00-11:00")) {
+      OffsetDateTime time = OffsetDateTime.parse(text);
+      entries.add(
+          List.of(
+              entries.size(),
+              Timestamp.from(time.toInstant()),
+              Timestamp.from(time.toInstant()),
+              time.toLocalDate(),
+              time.toLocalDateTime(),
+              time,
+              Time.valueOf(time.toLocalTime())));
+    }
+    String insert = "INSERT INTO t_values VALUES (?, ?, ?, ?, ?, ?, ?)";
+    String all = "SELECT (id, a, b, c, d, e, f) FROM t_values ORDER BY id";
+    outcome("app", "clicks", insert, entries, false);
+    List<String> expected = site.admin(all);
+    site.admin("TRUNCATE t_values");
+
+    outcome("app", "clicks", insert, entries, true);
+
+    assertThat(lastWasCombined("app")).isTrue();
+    assertThat(site.admin(all)).hasSize(2).isEqualTo(expected);
   }
 
   @Test

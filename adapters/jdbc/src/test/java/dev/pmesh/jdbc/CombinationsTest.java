@@ -130,8 +130,9 @@ class CombinationsTest extends OnDatabase {
   void commitInFlightHoldsUpARuleThatForbidsItsRow(boolean writerMayHoldIt) throws Exception {
     site.mesh.apply(writerMayHoldIt ? Site.POLICY : withBlindWriter(Site.POLICY));
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
-    Future<?> write =
-        site.frozenAtCommit(thaw, () -> site.batch("app", UPSERT, List.of(1), "clicks"));
+    // A write of two rows runs in a transaction.
+    String two = UPSERT.replace("(?, 'new')", "(1, 'new'), (2, 'new')");
+    Future<?> write = site.frozenAtCommit(thaw, () -> site.write(two, "clicks"));
     Future<?> acknowledged =
         site.mesh.applyAsync(writerMayHoldIt ? POLICY : withBlindWriter(POLICY));
     try {

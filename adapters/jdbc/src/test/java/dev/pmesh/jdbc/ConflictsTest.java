@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,23 @@ class ConflictsTest extends OnDatabase {
   void aLockHasTheLabelOfTheRowThatChoseItsRow() throws SQLException {
     site.write("INSERT INTO t_marks VALUES (2, 1)", "religion");
     hold("SELECT 1 FROM notes, t_marks m WHERE m.id = 2 AND notes.id = m.n FOR SHARE OF notes");
+
+    assertNowaitTellsOfReligion();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLockHasTheLabelOfWhatALaterCountToldItsHolder(boolean ofABatch) throws SQLException {
+    site.write("INSERT INTO t_marks VALUES (2, 1)", "religion");
+    hold("SELECT 1 FROM notes WHERE id = 1 FOR SHARE");
+    assertFails("55P03", () -> site.ask("ads", NOWAIT));
+
+    String update = "UPDATE t_marks SET n = 2 WHERE n = 1 AND id = ?";
+    if (ofABatch) {
+      site.batch("app", update, List.of(1, 2));
+    } else {
+      site.ask("app", update, 2);
+    }
 
     assertNowaitTellsOfReligion();
   }

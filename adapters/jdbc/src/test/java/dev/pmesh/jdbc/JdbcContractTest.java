@@ -14,10 +14,11 @@ import java.util.Map;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** A transfer is a write by the sender and then a read by the receiver. */
 class JdbcContractTest extends HopContract {
-  private static final String INSERT = "INSERT INTO mail (body) VALUES (?) RETURNING id";
+  static final String INSERT = "INSERT INTO mail (body) VALUES (?) RETURNING id";
   private static Server server;
 
   private final Map<String, GuardedDataSource> sources = new HashMap<>();
@@ -97,7 +98,7 @@ class JdbcContractTest extends HopContract {
     receive(to, "0", () -> {});
   }
 
-  private void receive(String to, String id, Step meanwhile) throws Exception {
+  void receive(String to, String id, Step meanwhile) throws Exception {
     Zone zone = mesh.enforcer(to).gate().open(sender.label(), "entry", null);
     try (Scope scope = zone.attach();
         Connection connection = guarded(to).getConnection();
@@ -112,8 +113,10 @@ class JdbcContractTest extends HopContract {
 
   private DataSource guarded(String service) {
     return sources.computeIfAbsent(
-        service,
-        name ->
-            new GuardedDataSource(mesh.enforcer(name), server.plain(database, Role.SERVICE, name)));
+        service, name -> new GuardedDataSource(mesh.enforcer(name), plain(name)));
+  }
+
+  PGSimpleDataSource plain(String service) {
+    return server.plain(database, Role.SERVICE, service);
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.guard.Deadline;
-import dev.pmesh.jdbc.internal.guard.Trip;
+import dev.pmesh.jdbc.internal.guard.PipedRun;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.policy.Label;
@@ -18,9 +18,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One statement of one zone. It has no rule of its own: the guard makes its {@link Trip} and judges
- * the answer, and whatever that does not settle runs on a guarded connection. So only those show a
- * server's error or record a block. One thread at a time works on it.
+ * One statement of one zone. It has no rule of its own: the guard makes its {@link PipedRun} and
+ * judges the answer, and whatever that does not settle runs on a guarded connection. So only those
+ * show a server's error or record a block. One thread at a time works on it.
  */
 final class GuardedCall<T> {
   private static final int MAX_TRIPS = 5;
@@ -70,79 +70,79 @@ final class GuardedCall<T> {
       return false;
     }
     policyVersion = sender.guard().gate().lastPolicy().version();
-    Trip trip = sender.guard().trip(statement.sql(), statement.values());
-    if (trip == null) {
+    PipedRun run = sender.guard().piped(statement.sql(), statement.values());
+    if (run == null) {
       return false;
     }
     trips++;
-    Database.Current current = trip.current();
+    Database.Current current = run.current();
     tried = current.schema();
-    isLookup = !trip.writes();
-    Text text = sender.primary().texts.of(trip.sql().text());
-    unproved = trip.writes() && trip.width() > 0 && !text.isDescribed() ? text : null;
-    if (unproved != null || !text.suitsAPipe(trip.sql().parameters().size())) {
-      var unused = trip.failed(Request.UNSENT);
+    isLookup = !run.writes();
+    Text text = sender.primary().texts.of(run.sql().text());
+    unproved = run.writes() && run.width() > 0 && !text.isDescribed() ? text : null;
+    if (unproved != null || !text.suitsAPipe(run.sql().parameters().size())) {
+      var unused = run.failed(Request.UNSENT);
       return false;
     }
-    List<@Nullable Object> values = new ArrayList<>(trip.sql().parameters().size());
-    for (int number : trip.sql().parameters()) {
-      values.add(trip.value(number));
+    List<@Nullable Object> values = new ArrayList<>(run.sql().parameters().size());
+    for (int number : run.sql().parameters()) {
+      values.add(run.value(number));
     }
     boolean toDescribe = isLookup && !text.isDescribed();
     Request request =
         new Request(
             text.typedFor(values, toDescribe),
             List.of(Values.toDriver(values)),
-            trip.writes(),
-            trip.appends() ? trip.deadline() : null,
+            run.writes(),
+            run.appendsBy(),
             statement.deadline(),
-            toDescribe ? none -> described(trip, text, none) : rows -> answered(trip, text, rows),
-            failure -> in(asker, () -> failed(trip, text, failure)));
+            toDescribe ? none -> described(run, text, none) : rows -> answered(run, text, rows),
+            failure -> in(asker, () -> failed(run, text, failure)));
 
     Loop.run(() -> sender.copies().send(request, current.schema(), current.lease()));
     return true;
   }
 
-  private void described(Trip trip, Text text, RowSet<io.vertx.sqlclient.Row> none) {
+  private void described(PipedRun run, Text text, RowSet<io.vertx.sqlclient.Row> none) {
     text.describe(none.columnDescriptors());
-    var unused = trip.failed(Request.UNSENT);
+    var unused = run.failed(Request.UNSENT);
     in(asker, this::pipeOrPool);
   }
 
-  private void answered(Trip trip, Text text, RowSet<io.vertx.sqlclient.Row> rows) {
+  private void answered(PipedRun run, Text text, RowSet<io.vertx.sqlclient.Row> rows) {
     text.noteAnswer();
-    if (trip.writes() && policyVersion != sender.guard().gate().lastPolicy().version()) {
+    if (run.writes() && policyVersion != sender.guard().gate().lastPolicy().version()) {
       // Its result may be blocked now, and that waits for the audit.
-      Loop.ASIDE.execute(() -> in(reply.zone(), () -> deliver(trip, text, rows)));
+      Loop.ASIDE.execute(() -> in(reply.zone(), () -> deliver(run, text, rows)));
     } else {
-      in(reply.zone(), () -> deliver(trip, text, rows));
+      in(reply.zone(), () -> deliver(run, text, rows));
     }
   }
 
-  private void deliver(Trip trip, Text text, RowSet<io.vertx.sqlclient.Row> rows)
+  private void deliver(PipedRun run, Text text, RowSet<io.vertx.sqlclient.Row> rows)
       throws SQLException {
     io.vertx.sqlclient.Row row = rows.size() == 0 ? null : rows.iterator().next();
     int count =
         row == null
-            ? trip.answered(null, null)
-            : trip.answered(row.getString(trip.width()), row.getString(trip.width() + 1));
-    if (count == Trip.GENERAL) {
+            ? run.answered(null, null)
+            : run.answered(row.getString(run.width()), row.getString(run.width() + 1));
+    if (count == PipedRun.GENERAL) {
       toPool();
     } else {
-      boolean shown = count > 0 && (trip.width() > 0 || !trip.writes());
+      boolean shown = count > 0 && (run.width() > 0 || !run.writes());
       give(
           statement
               .result()
-              .of(shown ? Values.rows(rows, trip.width(), text.columnTypes()) : List.of(), count));
+              .of(shown ? Values.rows(rows, run.width(), text.columnTypes()) : List.of(), count));
     }
   }
 
-  private void failed(Trip trip, Text text, SQLException failure) {
+  private void failed(PipedRun run, Text text, SQLException failure) {
     String state = failure.getSQLState();
     text.heed(failure);
     sender.primary().heed(failure);
     boolean late = System.nanoTime() - statement.deadline() >= 0;
-    if (!trip.failed(state)) {
+    if (!run.failed(state)) {
 
       fail(Failures.unknown(state));
     } else if (failure instanceof Request.Hopeless) {
@@ -163,7 +163,7 @@ final class GuardedCall<T> {
     sender.pool().run(() -> in(asker, this::onPool), this::fail);
   }
 
-  /** After a start or a failover, the first in the queue prepares the trips of those behind it. */
+  /** After a start or a failover, the first in the queue prepares the pipes for those behind it. */
   private void onPool() throws SQLException {
     Database database = sender.guard().database();
     Schema schema = database.schema();
@@ -171,7 +171,7 @@ final class GuardedCall<T> {
       try {
         database.requireCurrent(schema);
       } catch (SQLException dealtWithByTheConnection) {
-        // There will be no trip.
+        // Nothing will be piped.
       }
     }
     if (tried == schema || !tryPipe()) {

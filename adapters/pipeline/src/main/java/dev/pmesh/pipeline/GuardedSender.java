@@ -3,14 +3,14 @@ package dev.pmesh.pipeline;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.internal.guard.Guard;
-import dev.pmesh.jdbc.internal.guard.Trip;
+import dev.pmesh.jdbc.internal.guard.PipedRun;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Login;
 import java.sql.SQLException;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the guard's {@link Trip}s through pipes, and all else through its connections. */
+/** Sends the guard's {@link PipedRun}s through pipes, and all else through its connections. */
 record GuardedSender(
     GuardedDataSource source, Guard guard, Primary primary, Copies copies, Pool pool)
     implements Sender {

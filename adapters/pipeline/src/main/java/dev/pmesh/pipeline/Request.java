@@ -3,7 +3,7 @@ package dev.pmesh.pipeline;
 import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.jdbc.internal.guard.Deadline;
-import dev.pmesh.jdbc.internal.guard.Trip;
+import dev.pmesh.jdbc.internal.guard.PipedRun;
 import io.vertx.sqlclient.RowSet;
 import io.vertx.sqlclient.Tuple;
 import java.sql.SQLException;
@@ -109,7 +109,7 @@ record Request(
           }
         },
         failure -> {
-          if (Deadline.isOutcomeUnknown(failure) || Trip.mayBeCrash(failure.getSQLState())) {
+          if (Deadline.isOutcomeUnknown(failure) || PipedRun.mayBeCrash(failure.getSQLState())) {
             all.forEach(one -> one.onFailure.accept(failure));
           } else {
             again.accept(all.stream().map(Request::alone).toList(), failure);

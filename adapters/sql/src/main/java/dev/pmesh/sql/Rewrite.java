@@ -90,4 +90,54 @@ public interface Rewrite {
   default List<Sql> ofGroups(Supplier<Grouping> grouping) {
     return List.of();
   }
+
+  /** Adds to another, and keeps each of its hooks that it does not override. */
+  interface Forwarding extends Rewrite {
+    Rewrite rest();
+
+    @Override
+    default Sql parameter(int number) {
+      return rest().parameter(number);
+    }
+
+    @Override
+    default @Nullable Sql entries() {
+      return rest().entries();
+    }
+
+    @Override
+    default @Nullable Sql rowFilter(Scan scan) {
+      return rest().rowFilter(scan);
+    }
+
+    @Override
+    default @Nullable Screen screen(Scan scan) {
+      return rest().screen(scan);
+    }
+
+    @Override
+    default List<Assignment> inserted() {
+      return rest().inserted();
+    }
+
+    @Override
+    default List<Assignment> updated() {
+      return rest().updated();
+    }
+
+    @Override
+    default List<Sql> appended() {
+      return rest().appended();
+    }
+
+    @Override
+    default List<Sql> constants() {
+      return rest().constants();
+    }
+
+    @Override
+    default List<Sql> ofGroups(Supplier<Grouping> grouping) {
+      return rest().ofGroups(grouping);
+    }
+  }
 }

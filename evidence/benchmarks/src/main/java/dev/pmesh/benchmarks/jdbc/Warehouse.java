@@ -93,6 +93,11 @@ final class Warehouse implements AutoCloseable {
     return source;
   }
 
+  void requireConsent(String purpose) {
+    mesh.apply(
+        "consent: {" + purpose + ": opt_out}\nsubjects: {members: id, log: id}\n" + policy());
+  }
+
   /** What some of a table's rows have. The others have the next table's. */
   Label label(int table) {
     return mesh.label("basics", "c" + table % CATEGORIES);
@@ -151,7 +156,7 @@ final class Warehouse implements AutoCloseable {
             .mapToObj(i -> "  c" + i + ": {owner: o, allow: [matchmaking]}\n")
             .collect(Collectors.joining());
     return """
-        purposes: [matchmaking]
+        purposes: [matchmaking, ads]
         destinations:
           matcher: {kind: service, purposes: [matchmaking]}
           members: {kind: table, purposes: [matchmaking]}

@@ -1,6 +1,11 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.guard.check.Readers;
+import dev.pmesh.jdbc.internal.guard.plan.Entry;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Script;
 import dev.pmesh.sql.UntraceableException;
@@ -20,13 +25,15 @@ final class Batch {
   private static final Set<String> CONTROLS =
       Set.of("begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release");
 
+  private static final String ORIGIN = "a batch's entry";
+
   private final Session session;
   private final Runner runner;
   private final List<String> texts = new ArrayList<>();
-  private final List<Parameters> entries = new ArrayList<>();
+  private final List<Added> entries = new ArrayList<>();
 
-  /** Of the zones that added entries, whose text may hold their data. */
-  private Label added = Label.PUBLIC;
+  /** An entry, the zone that added it, and that one's label and members at the time. */
+  private record Added(Parameters values, Zone zone, Label label, Subjects members) {}
 
   private @Nullable List<Outcome> returned;
 
@@ -36,9 +43,9 @@ final class Batch {
   }
 
   void add(String sql, Parameters parameters) {
-    added = added.join(session.readers().gate().zone().label());
+    Zone zone = session.readers().gate().zone();
     texts.add(sql);
-    entries.add(parameters);
+    entries.add(new Added(parameters, zone, zone.label(), zone.learnt().subjects()));
   }
 
   /** Has each entry of a prepared statement run as this one, which returns its keys. */
@@ -66,20 +73,40 @@ final class Batch {
     }
   }
 
+  /**
+   * The entries stand or fall together, so each has the categories of all. But one zone's members
+   * do not go into the rows of another's entry, nor come with the counts to the zone that runs it.
+   */
   private long[] runAll() throws SQLException {
-    session.readers().gate().zone().join(added, "a batch's entry");
+    Readers readers = session.readers();
+    Zone zone = readers.gate().zone();
+    // First, as a value from no zone may raise the zone of a service that only observes.
+    List<Label> foreign = entries.stream().map(it -> readers.ofOthers(it.values, it.zone)).toList();
+    Subjects own = zone.learnt().subjects().join(session.transaction().settings().subjects());
+    List<Entry> each = new ArrayList<>(entries.size());
+    Label added = Label.PUBLIC;
+    for (Added entry : entries) {
+      Label others = foreign.get(each.size());
+      each.add(new Entry(entry.values, own.join(entry.members).join(others.subjects())));
+      added = added.join(entry.label).join(others);
+    }
+    Readers.joinWritten(zone, added, ORIGIN);
+    Optional<long[]> counts = Optional.empty();
     String first = texts.get(0);
-    if (texts.stream().allMatch(first::equals)) {
-      try {
-        Optional<long[]> pipelined = session.pipeline(first, entries);
-        if (pipelined.isPresent()) {
-          return pipelined.get();
-        }
-      } catch (SQLException e) {
-        if (!session.untraced().takes(first, e)) {
-          throw e;
-        }
+    try {
+      counts = texts.stream().allMatch(first::equals) ? session.batch(first, each) : counts;
+    } catch (SQLException e) {
+      if (!session.untraced().takes(first, e)) {
+        throw e;
       }
+    } finally {
+      if (counts.isEmpty()) {
+        // An error may quote any entry, and one by one each may read another's rows.
+        zone.join(added, ORIGIN);
+      }
+    }
+    if (counts.isPresent()) {
+      return counts.get();
     }
     session.transaction().forgetIfOver();
     // A savepoint around the batch would not outlast such entries, or they would not outlast it.
@@ -131,7 +158,7 @@ final class Batch {
       if (i > 0 && !texts.get(i).equals(texts.get(i - 1))) {
         session.given().raiseWriter();
       }
-      Outcome outcome = session.execute(texts.get(i), entries.get(i));
+      Outcome outcome = session.execute(texts.get(i), entries.get(i).values);
       counts[i] = Math.max(0, outcome.count());
       if (returned == null) {
         runner.release();

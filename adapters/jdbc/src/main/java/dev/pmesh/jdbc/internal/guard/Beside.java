@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import java.sql.Connection;

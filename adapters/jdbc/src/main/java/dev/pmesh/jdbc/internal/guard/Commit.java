@@ -15,12 +15,12 @@ import org.slf4j.LoggerFactory;
 /**
  * A statement that commits. Cancelling its wait for the standby would show readers rows that a
  * failover may undo. So a timeout or a cancellation cuts the connection, and the server waits on.
- * Only one that still waits for a lock is cancelled: a {@link ShortWrite} can no longer commit
+ * Only one that still waits for a lock is cancelled: a {@link SelfCommit} can no longer commit
  * then.
  */
 final class Commit {
   private static final Logger log = LoggerFactory.getLogger(Commit.class);
-  private static final int GRACE_MILLIS = (int) ShortWrite.LIFE.toMillis();
+  private static final int GRACE_MILLIS = (int) SelfCommit.LIFE.toMillis();
   private static final int STALLED_MILLIS = 5_000;
   private static final String WAITS = "SELECT 1 FROM pg_locks WHERE pid = ? AND NOT granted";
 
@@ -29,6 +29,7 @@ final class Commit {
   private final Database database;
   private boolean over;
   private boolean cut;
+  private int cancelling;
   private volatile boolean cancelled;
 
   Commit(Connection physical, Database database) throws SQLException {
@@ -82,17 +83,28 @@ final class Commit {
         : error;
   }
 
-  /** Gives whether the connection was cut. */
+  /** Gives whether the connection was cut. A request to cancel must not meet a later statement. */
   @CanIgnoreReturnValue
   private synchronized boolean end() {
     over = true;
+    boolean interrupted = false;
+    while (cancelling > 0 && !cut) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
     return cut;
   }
 
   /** Behind a pooler the guard does not know its process, and so cannot see what that waits for. */
   private synchronized void endIfStalled() {
     if (!over && database.isStalled()) {
-      interrupt(false);
+      cut();
     } else if (!over) {
       later(STALLED_MILLIS, this::endIfStalled);
     }
@@ -100,8 +112,8 @@ final class Commit {
 
   private synchronized void stop() {
     if (!over) {
-      later(GRACE_MILLIS, () -> interrupt(false));
-      Thread look = new Thread(() -> interrupt(waitsForALock()), "pmesh-sql-stop");
+      later(GRACE_MILLIS, this::cut);
+      Thread look = new Thread(this::cancelOrCut, "pmesh-sql-stop");
       look.setDaemon(true);
       look.start();
     }
@@ -116,11 +128,37 @@ final class Commit {
     }
   }
 
-  private synchronized void interrupt(boolean gently) {
-    try {
-      if (!over && gently) {
+  /**
+   * Asking the server to cancel takes a new connection. The driver's timer, which ends the
+   * statements of the whole process, must not wait for that, so no lock is held meanwhile.
+   */
+  private void cancelOrCut() {
+    if (!waitsForALock()) {
+      cut();
+    } else if (beginCancel()) {
+      try {
         driver.cancelQuery();
-      } else if (!over) {
+      } catch (SQLException e) {
+        log.debug("Could not cancel a commit", e);
+      } finally {
+        endCancel();
+      }
+    }
+  }
+
+  private synchronized boolean beginCancel() {
+    cancelling += over ? 0 : 1;
+    return !over;
+  }
+
+  private synchronized void endCancel() {
+    cancelling--;
+    notifyAll();
+  }
+
+  private synchronized void cut() {
+    try {
+      if (!over) {
         cut = true;
         physical.abort(Runnable::run);
       }

@@ -2,16 +2,27 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Ascii;
 import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.check.Clearance;
+import dev.pmesh.jdbc.internal.guard.check.Origins;
+import dev.pmesh.jdbc.internal.guard.plan.Attribution;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
+import dev.pmesh.jdbc.internal.guard.plan.Tombstones;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
+import dev.pmesh.jdbc.internal.guard.plan.WritePlan;
+import dev.pmesh.jdbc.internal.guard.plan.WrittenKeys;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.LockLabels;
 import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Verdict;
-import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -71,33 +82,18 @@ final class Conflicts {
     }
   }
 
-  /** Call before a statement runs. */
-  void expect(Runner runner, Plans plans, Plan plan, Parameters parameters) throws SQLException {
-    // A statement with an unclassified column ends here, and so has no part in a later conflict.
-    plan.footprint().sources(session.readers().gate().policy());
-    if (plan.analysis().advisory()
-        && session.transaction().isRelayed()
-        && plan.analysis().mayUse("advisory_lock")) {
-      throw Facade.unsupported("an advisory lock that outlasts the engine's transaction");
-    }
+  /** Call before a statement that may be one of several, or may have an old snapshot. */
+  void track(Plans plans, Plan plan) throws SQLException {
     if (!session.transaction().isAbsent()) {
       remember(plan);
     }
     if (hasOneSnapshot()
         && plan instanceof WritePlan write
         && !write.table().relation().primaryKey().isEmpty()
-        && (plan.analysis().kind() == Kind.INSERT || write.write().changesKey())) {
+        && (write.inserts() || write.write().changesKey())) {
       keyed.add(write.table());
     }
     labelHeldLocks(plans, plan);
-    // The high-water label covers a write that reads no other row.
-    boolean covered = plan instanceof WritePlan write && write.isRowLocal();
-    if (plan.analysis().advisory()
-        || (!covered
-            && plan.analysis().kind() != Kind.EXPLAIN
-            && (plan.analysis().locking() || isSerializable()))) {
-      labelLocks(runner, plans, plan, parameters);
-    }
   }
 
   /**
@@ -162,7 +158,7 @@ final class Conflicts {
     return isSerializable() || repeatableByDefault || begunRepeatable;
   }
 
-  private boolean isSerializable() {
+  boolean isSerializable() {
     return serializableByDefault || begunSerializable;
   }
 
@@ -187,22 +183,45 @@ final class Conflicts {
     // It quotes no row, and so is no member's.
     Clearance clearance =
         new Clearance(session.readers().about(Attribution.NOBODY), footprint, rows);
-    StoredLabel others =
-        plans.locks().read(access, access, gate.policy(), columns.keySet(), locked, advisory);
-    if (others.damaged()) {
-      throw new SQLException("the label of a lock is damaged", "XX001");
-    }
+    Label others =
+        whole(
+            plans.locks().read(access, access, gate.policy(), columns.keySet(), locked, advisory));
     // Not checked against the tables, which do not hold what those who lock them know.
     Zone zone = gate.zone();
-    Label label = clearance.check(zone).join(Whose.nobodys(gate.policy(), others.label()));
-    for (Target reader : session.readers().targets()) {
-      if (reader.under(gate.policy()).check(label) != Verdict.ALLOW) {
-        gate.check(label, reader, footprint.origin(), zone.id(), clearance.parts());
-      }
-      footprint.origins(gate).countWhole(reader, label);
-    }
+    Label label = clearance.check(zone).join(others);
+    session.readers().require(label, footprint.origin(), clearance.parts());
+    session.readers().targets().forEach(to -> Origins.of(gate, footprint).countWhole(to, label));
     clearance.deliver();
     zone.join(label, footprint.origin());
+  }
+
+  /**
+   * The label of the locks that a statement sees by SKIP LOCKED, or by trying an advisory one. That
+   * tells what a conflict would. Others raise these before they lock, so an old snapshot does not
+   * do.
+   */
+  Label seen(Plans plans, Plan plan) throws SQLException {
+    Access access = hasOneSnapshot() || session.isOnStandby() ? session.beside() : session.own();
+    List<Table> tables =
+        plan.analysis().locking()
+            ? plan.footprint().inputs().stream().map(Input::table).distinct().toList()
+            : List.of();
+    Policy policy = session.readers().gate().policy();
+    boolean tries = plan.analysis().advisory();
+    StoredLabel all = plans.locks().read(access, session.access(), policy, tables, tables, tries);
+    int[] ids = tables.stream().mapToInt(Table::id).toArray();
+    for (String stored :
+        access.run("SELECT high_water FROM pmesh.tables WHERE id = ANY (?::int[])", (Object) ids)) {
+      all = all.join(StoredLabel.parse(stored));
+    }
+    return whole(all);
+  }
+
+  private Label whole(StoredLabel ofLocks) throws SQLException {
+    if (ofLocks.damaged()) {
+      throw new SQLException("the label of a lock is damaged", "XX001");
+    }
+    return Whose.nobodys(session.readers().gate().policy(), ofLocks.label());
   }
 
   private void remember(Plan plan) {
@@ -221,16 +240,14 @@ final class Conflicts {
   }
 
   /** Which rows a statement locks depends on its zone, and on all that it reads. */
-  private void labelLocks(Runner runner, Plans plans, Plan plan, Parameters parameters)
+  void labelLocks(Plans plans, Plan plan, Parameters parameters, Label sources)
       throws SQLException {
     Footprint footprint = plan.footprint();
     List<Table> tables = footprint.inputs().stream().map(Input::table).distinct().toList();
-    Label label =
-        session.readers().gate().zone().label().join(session.checkAhead(plans, footprint));
+    Label label = session.readers().gate().zone().label().join(sources);
     // One table's own rows are under its high-water label, which a conflict carries anyway.
     if (tables.size() > (plan.analysis().advisory() ? 0 : 1)) {
-      RowLabels rows = session.transaction().ownWrites(footprint);
-      rows.addList(runner.probe(footprint, parameters));
+      RowLabels rows = session.probe(footprint, parameters);
       for (int i = 0; i < footprint.inputs().size(); i++) {
         label = label.join(rows.get(i).label());
       }

@@ -62,7 +62,7 @@ final class ConnectionFacade extends Facade {
   }
 
   /** For a new statement, with the defaults that the driver would give it. */
-  Runner newRunner() {
+  Runner newRunner() throws SQLException {
     Runner made = new Runner(physical, session.database());
     made.fetchSize = fetchSize;
     made.timeoutSeconds = timeoutSeconds;

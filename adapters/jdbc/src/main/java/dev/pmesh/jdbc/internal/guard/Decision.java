@@ -1,6 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.guard.check.GivenValues;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Script;
@@ -35,7 +38,7 @@ final class Decision {
   /**
    * Rows whose fate tells of more than their labels say.
    *
-   * @param keys a JSON array of {@link WrittenKeys}, or null if some are not known
+   * @param keys a JSON array of {@code WrittenKeys}, or null if some are not known
    * @param undone whether a rollback to a savepoint has already taken the writes back
    */
   record Debt(Input table, Label label, @Nullable String keys, boolean undone, Extent extent) {
@@ -118,26 +121,27 @@ final class Decision {
   /**
    * Call once a write's result has joined its zone.
    *
-   * @param covered what every read of these rows carries
+   * @param held what each of these rows holds at least
    * @param keys with commas between, or null if they are not known
    */
-  void wrote(Input table, Label covered, Zone zone, @Nullable String keys) {
-    Written last = latest(table, covered, zone);
-    if (keys == null) {
-      last.unknown = true;
-    } else {
-      last.keys.append(last.keys.isEmpty() ? "" : ",").append(keys);
+  void wrote(Gate gate, Input table, Label held, @Nullable String keys) {
+    if (keys == null || !keys.isEmpty()) {
+      Written last = latest(table, table.held(gate.policy(), held), gate.zone());
+      last.unknown |= keys == null;
+      if (keys != null) {
+        last.keys.append(last.keys.isEmpty() ? "" : ",").append(keys);
+      }
     }
   }
 
   /**
-   * The same for {@link Leftovers}. A rollback that labelled only the written rows would tell which
+   * The same for {@code Leftovers}. A rollback that labelled only the written rows would tell which
    * were chosen.
    *
    * @param keys null if the table must stand in for them
    */
-  void leftAlone(Input table, Label covered, Zone zone, Label grounds, @Nullable String keys) {
-    Written last = latest(table, covered, zone);
+  void leftAlone(Gate gate, Input table, Label held, Label grounds, @Nullable String keys) {
+    Written last = latest(table, table.held(gate.policy(), held), gate.zone());
     StringJoiner known = last.leftAlone.computeIfAbsent(grounds, first -> new StringJoiner(","));
     if (keys == null) {
       last.ofTable = last.ofTable.join(grounds);

@@ -1,19 +1,28 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.collect.Sets;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Decision.Debt;
+import dev.pmesh.jdbc.internal.guard.check.Holdings;
+import dev.pmesh.jdbc.internal.guard.check.TableChecks;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.LastCommit;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Commits or rolls back a transaction, with the checks and the labels that are then due. */
 final class Ending {
@@ -37,9 +46,9 @@ final class Ending {
     unconfirmed = false;
   }
 
-  /** Call after a write that changed no row. */
-  void confirmAtCommit() {
-    unconfirmed = true;
+  /** Call after a write, which may have changed no row. */
+  void confirmAtCommitIf(boolean unchanged) {
+    unconfirmed |= unchanged;
   }
 
   /** No sooner, since it ends the stamp that the transaction's other statements carry. */
@@ -73,7 +82,7 @@ final class Ending {
         // These may wait for a lock, and nothing that waits may come after the last check.
         session.runner().runOwn(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
       }
-      send(statement);
+      checkAndSend(statement);
     } catch (SQLException | RuntimeException e) {
       try {
         if (physical.isClosed() && !debts.isEmpty()) {
@@ -91,7 +100,8 @@ final class Ending {
     }
   }
 
-  private void send(String statement) throws SQLException {
+  /** Checks the written labels once more, and keeps them in flight while it commits. */
+  private void checkAndSend(String statement) throws SQLException {
     Holdings holdings = transaction.holdings();
     Gate gate = session.readers().gate();
     if (!floors.isEmpty()) {
@@ -103,27 +113,48 @@ final class Ending {
           .beside()
           .run(Transaction.RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
     }
+    Set<Map.Entry<Target, Label>> sent = transaction.sent();
+    if (!sent.isEmpty()) {
+      session.database().noteWrite();
+    }
+    List<Transfer> transfers = new ArrayList<>(1);
+    boolean unknown = false;
+    try {
+      ServerClock.Time deadline = null;
+      for (Map.Entry<Target, Label> held : Sets.union(sent, holdings.transfers(gate))) {
+        // A late write to a carrier breaks no rule, since each read of it is checked.
+        if (!held.getKey().under(gate.policy()).carrier()) {
+          Transfer transfer =
+              new TableChecks(gate, held.getKey())
+                  .beginCommit(held.getValue(), sent.contains(held));
+          transfers.add(transfer);
+          deadline = session.serverClock().at(transfer.deadlineNanos()).orEarlier(deadline);
+        }
+      }
+      holdings.checkAgain(gate);
+      send(statement, deadline);
+    } catch (SQLException e) {
+      unknown = Deadline.isOutcomeUnknown(e);
+      throw e;
+    } finally {
+      Deadline.close(transfers, unknown ? Long.MAX_VALUE : 0);
+    }
+  }
+
+  /** Commits, unless one of the server's clocks has reached the deadline, if there is one. */
+  private void send(String statement, ServerClock.@Nullable Time deadline) throws SQLException {
     LastCommit last = session.database().lastCommit();
     boolean witnessed = transaction.hasWritten() && last.isWanted();
     String first =
         (witnessed ? "SELECT " + LastCommit.POSITION + "; " : "")
             + (unconfirmed ? Transaction.CONFIRM + "; " : "");
-    Deadline.within(
-        session,
-        transaction.sent(),
-        holdings.transfers(gate),
-        deadline -> {
-          holdings.checkAgain(gate);
-          Runner runner = session.runner();
-          String position =
-              deadline == null
-                  ? runner.commitOwn(Sql.of(first + statement))
-                  : runner.commitOwn(
-                      Sql.of(first + IN_TIME + statement, -1, -2),
-                      deadline.wall(),
-                      deadline.uptime());
-          last.note(witnessed ? position : null);
-        });
+    Runner runner = session.runner();
+    String position =
+        deadline == null
+            ? runner.commitOwn(Sql.of(first + statement))
+            : runner.commitOwn(
+                Sql.of(first + IN_TIME + statement, -1, -2), deadline.wall(), deadline.uptime());
+    last.note(witnessed ? position : null);
   }
 
   void rollback() throws SQLException {

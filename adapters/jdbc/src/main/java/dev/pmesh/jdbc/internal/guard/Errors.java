@@ -3,6 +3,17 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.jdbc.internal.guard.check.Clearance;
+import dev.pmesh.jdbc.internal.guard.check.Readers;
+import dev.pmesh.jdbc.internal.guard.plan.Attribution;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.IndirectWrites;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
+import dev.pmesh.jdbc.internal.guard.plan.WritePlan;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Policy;
@@ -191,10 +202,11 @@ record Errors(Session session, Plans plans) {
     }
     // A broken constraint shows the whole row, and a foreign key tells of the other table. The
     // table's own expressions run on the whole row too, with the values that an update left alone.
-    Ripples ripples = plan == null ? null : plan.ripples();
+    IndirectWrites indirect = plan == null ? null : plan.indirect();
     boolean computed =
         (plan instanceof WritePlan write && write.updates() && write.table().computes())
-            || (ripples != null && ripples.written().stream().anyMatch(t -> t.table().computes()));
+            || (indirect != null
+                && indirect.written().stream().anyMatch(t -> t.table().computes()));
     boolean deferred = plan == null && state.equals(RAISED);
     boolean ofWholeRow = computed || deferred || OF_WHOLE_ROW.stream().anyMatch(state::startsWith);
     for (Input table : ofWholeRow ? written : List.<Input>of()) {

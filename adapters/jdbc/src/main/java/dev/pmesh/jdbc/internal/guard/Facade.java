@@ -1,11 +1,11 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Throwables;
+import dev.pmesh.jdbc.internal.guard.plan.Planner;
 import dev.pmesh.jdbc.internal.store.Forwarding;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +63,7 @@ abstract class Facade extends Forwarding {
 
   void clearWarnings() throws SQLException {}
 
-  /** Not with the usual code 0A000, on which HikariCP discards the connection. */
   static SQLException unsupported(String what) {
-    return new SQLFeatureNotSupportedException(what + " is not available under the guard", "42000");
+    return Planner.unsupported(what);
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first rows of a write's result, which has more than the caller's limit. The driver cannot be
  * given that limit, since the guard needs the label of every row that was written. A limit of 0
- * hides the row of a {@link Lookup} that found none.
+ * hides the row of a {@code Lookup} that found none.
  */
 final class FirstRows extends Facade {
   private final ResultSet all;

@@ -1,6 +1,10 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.plan.Leftovers;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Tombstones;
+import dev.pmesh.jdbc.internal.guard.plan.WriteSql;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Slot;
@@ -34,7 +38,6 @@ record FreeKeys(
   private static final Sql AHEAD_KEY =
       Sql.of("%d + (hashtext(?::text) & %d)".formatted(AHEAD, AHEAD - 1), -1);
 
-  private static final Sql LABEL = Sql.of("?::text", -1);
   private static final Sql NOTE_SHARED =
       Sql.of(
           "SELECT pmesh.note_delete(id) FROM pmesh.shared_bit(?) id WHERE pmesh.never_deleted(id)",
@@ -79,7 +82,7 @@ record FreeKeys(
   /**
    * Call after the insert, in its transaction.
    *
-   * @param listing as from {@link WrittenKeys#listing}, for the alias {@code k}
+   * @param listing as from {@code WrittenKeys.listing}, for the alias {@code k}
    * @return its value for the keys that have a tombstone of their own
    */
   @Nullable String label(Label grounds, String listing) throws SQLException {
@@ -99,7 +102,7 @@ record FreeKeys(
   }
 
   /** Null unless the keys can be listed. */
-  private @Nullable Sql eachKey(String listing) throws SQLException {
+  private @Nullable Sql eachKey(String listing) {
     boolean paired = given && candidates != null && hasRows(candidates);
     List<KeyRange.Bound> listed =
         paired && candidates != null ? candidates.bounds() : listed(candidates);
@@ -115,7 +118,7 @@ record FreeKeys(
     bounds.forEach(bound -> match.add("r.%1$s = k.%1$s".formatted(Sql.quote(bound.column()))));
     return Sql.concat(
         "SELECT " + listing + ", count(",
-        new Tombstones(table).raise("k", LABEL),
+        new Tombstones(table).raise("k", WriteSql.LABEL),
         ") FROM ",
         keys,
         " WHERE NOT EXISTS (SELECT FROM %s r WHERE %s)"
@@ -123,7 +126,7 @@ record FreeKeys(
   }
 
   /** Files tombstones for many keys under a number, unless one that is there will do. */
-  private Sql shared(Sql number) throws SQLException {
+  private Sql shared(Sql number) {
     Sql narrow = underFirstValues(number);
     return narrow != null
         ? narrow
@@ -131,7 +134,7 @@ record FreeKeys(
   }
 
   /** The same, or null unless the values of the first key column can be listed. */
-  private @Nullable Sql underFirstValues(Sql number) throws SQLException {
+  private @Nullable Sql underFirstValues(Sql number) {
     List<KeyRange.Bound> listed = listed(candidates);
     if (!listed.isEmpty() && table.slot() != Slot.SHARED) {
       Sql slot = table.slot().of(Sql.of("k." + Sql.quote(listed.get(0).column())));
@@ -177,14 +180,9 @@ record FreeKeys(
   }
 
   /** The leading bounds that list values. Only the first may have several. */
-  private List<KeyRange.Bound> listed(@Nullable KeyRange range) throws SQLException {
-    if (range == null) {
+  private List<KeyRange.Bound> listed(@Nullable KeyRange range) {
+    if (range == null || !range.parameters().stream().allMatch(parameters::fits)) {
       return List.of();
-    }
-    for (KeyRange.Parameter key : range.parameters()) {
-      if (!parameters.fits(key, runner.typesStrings())) {
-        return List.of();
-      }
     }
     List<KeyRange.Bound> listed = new ArrayList<>();
     for (KeyRange.Bound bound : range.bounds()) {
@@ -200,7 +198,7 @@ record FreeKeys(
   private Sql inSlots(Sql slot, Sql from, Sql number) {
     return Sql.concat(
         Sql.concat("SELECT count(pmesh.bury(" + table.id() + ", ", slot, ", ", number),
-        Sql.concat(", ", LABEL, ", ", LABEL, "))"),
+        Sql.concat(", ", WriteSql.LABEL, ", ", WriteSql.LABEL, "))"),
         from,
         unlessCovered(slot));
   }
@@ -209,7 +207,7 @@ record FreeKeys(
     return Sql.concat(
         " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot) = (%d, %s) AND %s AND pmesh.covers(g.label, "
             .formatted(table.id(), slot.text(), Tombstones.FOR_SLOT),
-        LABEL,
+        WriteSql.LABEL,
         "))");
   }
 

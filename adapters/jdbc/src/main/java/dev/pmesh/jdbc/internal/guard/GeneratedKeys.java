@@ -6,7 +6,7 @@ import dev.pmesh.sql.Write;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Generated keys are a RETURNING list, and are checked as one. */
@@ -46,14 +46,14 @@ final class GeneratedKeys {
     List<String> columns =
         wanted instanceof String[] named ? List.of(named) : write.table().primaryKey();
     boolean asWritten = wanted instanceof String[] && !session.runner().quotesKeys();
-    String list =
-        columns.stream()
-            .map(
-                column ->
-                    write.alias()
-                        + "."
-                        + (asWritten || column.equals("*") ? column : Sql.quote(column)))
-            .collect(Collectors.joining(", "));
-    return END.trimTrailingFrom(sql) + "\nRETURNING " + (list.isEmpty() ? "*" : list);
+    return returning(sql, write.alias() + ".", columns, asWritten);
+  }
+
+  /** With no columns, it gives all. */
+  static String returning(String sql, String table, List<String> columns, boolean asWritten) {
+    StringJoiner list = new StringJoiner(", ").setEmptyValue("*");
+    columns.forEach(
+        name -> list.add(table + (asWritten || name.equals("*") ? name : Sql.quote(name))));
+    return END.trimTrailingFrom(sql) + "\nRETURNING " + list;
   }
 }

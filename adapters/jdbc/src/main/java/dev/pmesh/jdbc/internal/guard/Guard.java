@@ -1,6 +1,8 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.jdbc.internal.guard.check.Readers;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Schema;
@@ -54,23 +56,19 @@ public final class Guard {
 
   /**
    * A statement of the current zone's as one that carries its checks. It never waits. Null if it
-   * must run on a guarded connection, which also fetches all that later trips need.
+   * must run on a guarded connection, which also fetches all that later ones need.
    *
    * @param values the parameters, which the server must get in the types that {@code setObject}
    *     gives
    */
-  public @Nullable Trip trip(String sql, List<@Nullable Object> values) {
+  public @Nullable PipedRun piped(String sql, List<@Nullable Object> values) {
     Plans known = plans;
     Database.Current current = database.current();
     if (standby || known == null || current == null || known.schema() != current.schema()) {
       return null;
     }
     Plan plan = known.cached(sql);
-    try {
-      return plan == null ? null : Trip.of(service, database, current, plan, values);
-    } catch (SQLException thrownAgainThere) {
-      return null;
-    }
+    return plan == null ? null : PipedRun.of(this, known, current, plan, values);
   }
 
   public Gate gate() {
@@ -79,6 +77,10 @@ public final class Guard {
 
   public Database database() {
     return database;
+  }
+
+  Readers service() {
+    return service;
   }
 
   boolean isStandby() {

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
 import dev.pmesh.jdbc.internal.store.Table;
 import java.lang.reflect.Method;
 import java.sql.ResultSetMetaData;

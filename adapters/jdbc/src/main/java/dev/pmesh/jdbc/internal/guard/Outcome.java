@@ -1,7 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.internal.guard.check.Clearance;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.WritePlan;
 import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +23,6 @@ record Outcome(@Nullable Rows rows, long count, @Nullable SQLWarning warning) {
   static Outcome of(Plan plan, ResultSet rows, Clearance clearance, long count) {
     boolean none = plan instanceof WritePlan write && !write.write().returning();
     return new Outcome(none ? null : new Rows(rows, plan, clearance, null), count, null);
-  }
-
-  /** For a write whose rows are all fetched. */
-  static Outcome counted(Plan plan, ResultSet rows, Clearance clearance) throws SQLException {
-    rows.last();
-    int count = rows.getRow();
-    rows.beforeFirst();
-    return of(plan, rows, clearance, count);
   }
 
   /** A query's, whose rows are dropped if one of their members withdraws before they are read. */

@@ -1,6 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.check.Readers;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Table;

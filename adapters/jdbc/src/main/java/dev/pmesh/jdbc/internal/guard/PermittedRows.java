@@ -4,7 +4,17 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Origin;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.StoredLabel;
-import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
+import dev.pmesh.jdbc.internal.guard.check.Clearance;
+import dev.pmesh.jdbc.internal.guard.check.Origins;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint.Sources;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.ReadPlan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
+import dev.pmesh.jdbc.internal.guard.plan.Tombstones;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.ChoiceLabels;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
@@ -81,8 +91,7 @@ final class PermittedRows {
                       .query(filtered(oneSnapshot), streamed, parameters, lists.toArray())
                       .getResultSet();
               addRemovals();
-              RowLabels all = session.transaction().ownWrites(plan.footprint());
-              all.addList(runner.probe(plan.footprint(), parameters));
+              RowLabels all = session.probe(plan.footprint(), parameters);
               for (int i = 0; i < plan.footprint().inputs().size(); i++) {
                 if (!isOmissible(i)) {
                   labels.add(i, all.get(i));
@@ -132,7 +141,7 @@ final class PermittedRows {
       if (!policy.knows(row.label())) {
         throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();
       }
-      if (Clearance.isWhole(row, sources, index)
+      if (sources.isWhole(row, index)
           && store.check(Whose.nobodys(policy, held)) == Verdict.ALLOW
           && session.readers().allow(policy, Whose.nobodys(policy, admitted.join(row.label())))) {
         permitted.add(kinds.getString(1));
@@ -140,8 +149,8 @@ final class PermittedRows {
         labels.add(index, row);
       } else {
         refused.add(kinds.getString(1));
-        if (Clearance.isWhole(row, sources, index)) {
-          Origin origin = plan.footprint().origins(gate).of(index);
+        if (sources.isWhole(row, index)) {
+          Origin origin = Origins.of(gate, plan.footprint()).of(index);
           gate.count(origin, session.readers().last(), held, FlowCount.Outcome.OMITTED);
         }
         addRises(index, kinds.getString(1), row.label());
@@ -225,16 +234,9 @@ final class PermittedRows {
   private AuditEvent omission(Input input, Label omitted, long count) {
     Destination reader = session.readers().last().under(policy);
     Label all = Whose.nobodys(policy, admitted.join(omitted));
-    return new AuditEvent(
-        AuditEvent.Kind.OMISSION,
-        omitted,
-        input.table().name(),
-        reader.name(),
-        reader.check(all) == Verdict.BLOCK ? reader.why(all).rule() : "permitted rows only",
-        policy.version(),
-        gate.zone().id(),
-        List.of(),
-        count);
+    String rule =
+        reader.check(all) == Verdict.BLOCK ? reader.why(all).rule() : "permitted rows only";
+    return session.readers().omission(input.table(), omitted, rule, count);
   }
 
   private Sql filtered(boolean oneSnapshot) {

@@ -2,9 +2,14 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Origin;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.IndirectWrites;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.ReadPlan;
+import dev.pmesh.jdbc.internal.guard.plan.WritePlan;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Call;
 import dev.pmesh.jdbc.internal.store.Effects;
@@ -32,11 +37,9 @@ import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,21 +60,19 @@ final class Plans {
   private final Schema schema;
   private final String stamp;
   private final LockLabels locks;
-  private final Cache<String, Entry> plans =
+  private final Cache<String, Cached> plans =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(CACHE_BYTES)
-          .<String, Entry>weigher(
+          .<String, Cached>weigher(
               (sql, plan) -> BYTES_PER_PLAN + BYTES_PER_CHARACTER * Math.min(sql.length(), 1 << 24))
           .build();
 
-  private final Map<Plan, Map<Form, Plan>> screened = new MapMaker().weakKeys().makeMap();
-
-  private final Recent<String, Entry> recent =
+  private final Recent<String, Cached> recent =
       new Recent<>(plans::getIfPresent, (sql, plan) -> sql.length() <= SHORT);
 
   /** A plan, and the functions that a policy must name as pure for it to run. */
-  private record Entry(Plan plan, List<Call> calls) {}
+  private record Cached(Plan plan, List<Call> calls) {}
 
   Plans(Gate gate, Schema schema, String stamp) {
     this.gate = gate;
@@ -110,12 +111,12 @@ final class Plans {
 
   /** Null also if the policy no longer allows it, in which case {@link #analyze} says why. */
   @Nullable Plan cached(String sql) {
-    Entry entry = recent.get(sql);
+    Cached entry = recent.get(sql);
     return entry == null || refusal(entry.calls).isPresent() ? null : use(sql, entry);
   }
 
   /** Counts the functions that a plan relies on, so that a policy which drops one can be tried. */
-  private Plan use(String sql, Entry entry) {
+  private Plan use(String sql, Cached entry) {
     if (!sql.startsWith(UNKEYED)) {
       count(entry.calls, entry.plan.footprint().origin());
     }
@@ -182,7 +183,7 @@ final class Plans {
         || effects.written().keySet().stream().anyMatch(t -> read.contains(t.name()))) {
       analysis = analysis.withoutRanges();
     }
-    Entry entry = plan(analysis, effects, access);
+    Cached entry = plan(analysis, effects, access);
     plans.put(sql, entry);
     return use(sql, entry);
   }
@@ -190,7 +191,7 @@ final class Plans {
   /** For a query about the schema that has a plan already. */
   Plan without(HiddenTables hidden, String sql, Access access) throws SQLException {
     String key = hidden + "\0" + sql;
-    Entry entry = plans.getIfPresent(key);
+    Cached entry = plans.getIfPresent(key);
     if (entry == null) {
       SchemaQuery query = Analyzer.aboutTheSchema(sql).orElseThrow().without(hidden);
       Analyzer analyzer = new Analyzer(new Lookups(schema, access, table -> {}));
@@ -201,7 +202,7 @@ final class Plans {
     return entry.plan;
   }
 
-  private Entry plan(Analysis analysis, Effects effects, Access access) throws SQLException {
+  private Cached plan(Analysis analysis, Effects effects, Access access) throws SQLException {
     List<Input> inputs = new ArrayList<>();
     int target = -1;
     for (Scan scan : analysis.scans()) {
@@ -238,34 +239,24 @@ final class Plans {
     Footprint footprint = new Footprint(inputs, views, List.copyOf(relations), check);
     Plan plan;
     if (analysis.kind() == Analysis.Kind.COMPOUND) {
-      Ripples ripples = new Ripples(this, access, analysis, footprint, effects);
-      plan = new CompoundPlan(analysis, footprint, ripples, analysis.render(Rewrite.NONE));
+      plan =
+          new Plan(
+              analysis, footprint, IndirectWrites.of(analysis, footprint, effects, this::input));
     } else if (whole != null) {
-      Ripples ripples = new Ripples(this, access, analysis, footprint, effects);
-      Footprint triggered = effects.runsTriggers() ? ripples.footprint() : null;
+      IndirectWrites indirect = IndirectWrites.of(analysis, footprint, effects, this::input);
+      Footprint triggered = effects.runsTriggers() ? indirect.footprint() : null;
       plan =
           new WritePlan(
-              analysis, footprint, whole, target, triggered, effects.isConfined() ? null : ripples);
+              analysis,
+              footprint,
+              whole,
+              target,
+              triggered,
+              effects.isConfined() ? null : indirect);
     } else {
       plan = new ReadPlan(analysis, footprint);
     }
-    return new Entry(plan, calls);
-  }
-
-  /** A way to rewrite a plan. Equal ones give equal plans. */
-  interface Form {
-    Plan of(Plan plan);
-  }
-
-  /** A plan in another form, which is kept for as long as that is. */
-  Plan screened(Plan plan, Form form) {
-    Map<Form, Plan> forms = screened.computeIfAbsent(plan, first -> new ConcurrentHashMap<>());
-    Plan known = forms.get(form);
-    if (known == null) {
-      known = form.of(plan);
-      forms.put(form, known);
-    }
-    return known;
+    return new Cached(plan, calls);
   }
 
   /** Only the server knows all of its grammar. */
@@ -311,7 +302,7 @@ final class Plans {
     return input(table(access, relation), relation.columnNames(), null, true);
   }
 
-  Input input(Effects.Source source) {
+  private Input input(Effects.Source source) {
     return input(source.table(), source.columns(), null, source.anyRow());
   }
 

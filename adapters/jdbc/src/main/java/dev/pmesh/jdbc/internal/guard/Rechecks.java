@@ -1,6 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.plan.WrittenKeys;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,6 +17,12 @@ final class Rechecks {
   private static final List<String> OF_A_ROW = List.of("22", "23", "P0");
 
   private Rechecks() {}
+
+  /** Raises the rows that a JSON array of {@link WrittenKeys} lists, as {@link #pass} does. */
+  static boolean raise(Runner runner, Table table, Label label, String keys) throws SQLException {
+    Sql raise = new WrittenKeys(table).raise();
+    return pass(runner, table, () -> runner.runOwn(raise, StoredLabel.text(label), keys));
+  }
 
   /** Runs such an update in a transaction. If false, a row broke a constraint and none changed. */
   static boolean pass(Runner runner, Table table, Runner.Update update) throws SQLException {

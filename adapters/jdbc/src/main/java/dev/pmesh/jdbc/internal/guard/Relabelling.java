@@ -2,11 +2,11 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Decision.Debt;
 import dev.pmesh.jdbc.internal.guard.Decision.Extent;
+import dev.pmesh.jdbc.internal.guard.check.TableChecks;
+import dev.pmesh.jdbc.internal.guard.plan.WrittenKeys;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -77,9 +77,9 @@ record Relabelling(Session session, List<Debt> debts) {
   }
 
   /**
-   * Commits a {@linkplain Tombstones pledge} for each key, over another connection. From then on
-   * reads have the labels, whatever becomes of this process. It waits for no row, so a rollback
-   * calls it first. If it fails, the rollback must still go ahead and try the rows.
+   * Commits a pledge for each key, over another connection. From then on reads have the labels,
+   * whatever becomes of this process. It waits for no row, so a rollback calls it first. If it
+   * fails, the rollback must still go ahead and try the rows.
    */
   void pledge() {
     try {
@@ -242,7 +242,8 @@ record Relabelling(Session session, List<Debt> debts) {
 
   private Map<Rise, StringJoiner> payable(Access rows) throws SQLException {
     List<Debt> allowed = allowed(rows);
-    allowed.forEach(this::check);
+    allowed.forEach(
+        d -> new TableChecks(session.readers().gate(), d.table().store()).send(d.label()));
     return rises(allowed);
   }
 
@@ -291,16 +292,9 @@ record Relabelling(Session session, List<Debt> debts) {
       }
     }
     if (debt.extent() == Extent.ANY_ROW) {
-      labels.addAll(debt.table().closedBy(debt.label(), policy, rows));
+      labels.addAll(TableLabels.closedBy(debt.table(), debt.label(), policy, rows));
     }
     return labels;
-  }
-
-  /** Blocks the flow into the table, or counts it. */
-  private void check(Debt debt) {
-    Gate gate = session.readers().gate();
-    String zone = Zone.find().map(Zone::id).orElse("");
-    gate.check(debt.label(), debt.table().store(), gate.self().name(), zone);
   }
 
   /** Gives the rises that the rows could not take, and so the whole table must. */
@@ -309,11 +303,8 @@ record Relabelling(Session session, List<Debt> debts) {
     List<Rise> left = new ArrayList<>();
     for (Map.Entry<Rise, StringJoiner> keys : rises.entrySet()) {
       Rise rise = keys.getKey();
-      Sql raise = new WrittenKeys(rise.table).raise();
-      String label = StoredLabel.text(rise.label);
       if (rise.whole
-          || !Rechecks.pass(
-              runner, rise.table, () -> runner.runOwn(raise, label, keys.getValue().toString()))) {
+          || !Rechecks.raise(runner, rise.table, rise.label, keys.getValue().toString())) {
         left.add(rise);
       }
     }

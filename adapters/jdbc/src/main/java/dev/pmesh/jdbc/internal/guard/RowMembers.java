@@ -1,46 +1,36 @@
 package dev.pmesh.jdbc.internal.guard;
 
-import dev.pmesh.enforcer.Target;
-import dev.pmesh.policy.Destination;
+import dev.pmesh.jdbc.internal.guard.check.Readers;
+import dev.pmesh.jdbc.internal.guard.plan.Admitted;
+import dev.pmesh.jdbc.internal.guard.plan.ConsentFilter;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
-import dev.pmesh.policy.Verdict;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the members that each row of a {@link ScreenedForm} names. */
+/** Reads the members that each row of a {@code ScreenedForm} names. */
 final class RowMembers {
   private final ResultSet rows;
   private final int first;
   private final int last;
   private final @Nullable GroupMembers groups;
 
-  /** Whether a screen admits all whom the rows may hold and do not name, if there are any. */
-  private final @Nullable Predicate<Screen> admitsUnnamed;
+  /** Those whom the rows may hold and do not name, if there are any. */
+  private final @Nullable Admitted unnamed;
 
   private @Nullable Screen screen;
   private long version = -1;
   private Subjects admitted = Subjects.NOBODY;
 
-  RowMembers(ResultSet rows, int count) throws SQLException {
-    this(rows, count, null, null);
-  }
-
-  RowMembers(
-      ResultSet rows,
-      int count,
-      @Nullable GroupMembers groups,
-      @Nullable Predicate<Screen> admitsUnnamed)
+  RowMembers(ResultSet rows, int count, @Nullable GroupMembers groups, @Nullable Admitted unnamed)
       throws SQLException {
     this.rows = rows;
     ResultSetMetaData columns = rows.getMetaData();
@@ -51,7 +41,7 @@ final class RowMembers {
     this.groups = groups;
     this.last = at;
     this.first = at - count + 1;
-    this.admitsUnnamed = admitsUnnamed;
+    this.unnamed = unnamed;
   }
 
   /** Closes a result that cannot go on without a member's rows. */
@@ -79,35 +69,24 @@ final class RowMembers {
     // First, so that a withdrawal in between ends the batch.
     Subjects ofRow = subjectsOfRow(policy, now);
     requireUnnamed(now);
-    for (int column = first; column <= last; column++) {
-      if (!now.admits(rows.getLong(column))) {
-        return false;
-      }
-    }
-    if (groups != null && !groups.consent(groups.ofRow(), now)) {
+    if (!named().consent(now)) {
       return false;
     }
     admitted = ofRow;
-    for (Target reader : readers.targets()) {
-      Destination to = reader.under(policy);
-      if (to.observes() && to.check(admitted().label()) != Verdict.ALLOW) {
-        readers.gate().check(admitted().label(), reader, origin, readers.gate().zone().id());
-      }
-    }
+    readers.observe(policy, admitted().label(), origin);
     return true;
   }
 
   private Subjects subjectsOfRow(Policy policy, Screen now) throws SQLException {
     List<Long> named = groups == null ? ofRow() : groups.singledOut();
-    return admitsUnnamed != null || named == null
+    return unnamed != null || named == null
         ? now.subjects().asBatch()
         : Whose.subjects(policy, named, Subjects.MIXED);
   }
 
   /** Whose own data is in the row that last passed {@link #consent}. */
   RelayedRows.Members admitted() {
-    return new RelayedRows.Members(
-        Label.PUBLIC.about(admitted), groups == null && admitsUnnamed == null);
+    return new RelayedRows.Members(Label.PUBLIC.about(admitted), groups == null && unnamed == null);
   }
 
   /** Says whether those of one row consent. */
@@ -150,34 +129,15 @@ final class RowMembers {
   private Screen screen(Readers readers, Policy policy) {
     if (screen == null || policy.version() != version) {
       // An earlier version's screen hears of no later choices.
-      screen = Screening.enforced(policy, readers.targets());
+      screen = ConsentFilter.enforced(policy, readers.targets());
       version = policy.version();
     }
     return screen;
   }
 
   private void requireUnnamed(Screen now) throws SQLException {
-    if (admitsUnnamed != null && !admitsUnnamed.test(now)) {
+    if (unnamed != null && !unnamed.stillPass(now)) {
       throw withdrawn(rows);
     }
-  }
-
-  /** Whether a screen still admits all whom one with these exceptions did. */
-  static Predicate<Screen> admitsAllOf(long[] then, boolean byDefault) {
-    AtomicReference<long[]> compared = new AtomicReference<>(then);
-    return newest -> {
-      long[] now = newest.exceptions();
-      if (now != compared.getPlain()
-          && (newest.admitsByDefault() != byDefault
-              || !(byDefault ? includes(then, now) : includes(now, then)))) {
-        return false;
-      }
-      compared.setPlain(now);
-      return true;
-    };
-  }
-
-  private static boolean includes(long[] sorted, long[] some) {
-    return Arrays.stream(some).allMatch(member -> Arrays.binarySearch(sorted, member) >= 0);
   }
 }

@@ -1,11 +1,19 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.guard.plan.Entry;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
+import dev.pmesh.jdbc.internal.guard.plan.WriteSql;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Fingerprints;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
+import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
@@ -15,15 +23,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
-import org.postgresql.jdbc.PreferQueryMode;
 
 /** Runs the driver's statements on behalf of one of the caller's, with that one's settings. */
 final class Runner {
@@ -34,6 +41,7 @@ final class Runner {
 
   private final Connection physical;
   final Database database;
+  final Encoder encoder;
   private final List<Statement> open = new ArrayList<>(2);
   private volatile @Nullable Statement running;
   private volatile @Nullable Commit committing;
@@ -48,7 +56,8 @@ final class Runner {
   /** Whether the server must parse each statement anew, however often it has run. */
   boolean unprepared;
 
-  Runner(Connection physical, Database database) {
+  Runner(Connection physical, Database database) throws SQLException {
+    this.encoder = new Encoder(physical.unwrap(BaseConnection.class));
     this.database = database;
     this.physical = physical;
   }
@@ -60,49 +69,30 @@ final class Runner {
   }
 
   /**
-   * A statement's result, and the list of labels from the probe that followed it.
+   * Runs a statement and then its footprint's probe. A small probe shares the round trip. The
+   * driver sends both before it reads, so with a large one it would wait for the server while that
+   * waits to send the statement's rows.
    *
-   * @param result null if it gave only a count
+   * @param known the labels to which those of the probe are added
    */
-  record Probed(@Nullable ResultSet result, long count, String labels) {
-    ResultSet rows() {
-      return Objects.requireNonNull(result);
-    }
-  }
-
-  private interface Execution {
-    Statement run(Sql sql) throws SQLException;
-  }
-
-  /** As {@link #run}, and then a footprint's probe. */
-  Probed probed(Sql sql, Footprint footprint, Parameters parameters, Object... own)
+  Answer probed(Sql sql, Plan plan, RowLabels known, Parameters values, Object... own)
       throws SQLException {
-    return thenProbe(sql, footprint, parameters, all -> run(all, parameters, own));
-  }
-
-  /** As {@link #query}, and then a footprint's probe. */
-  Probed probedQuery(Sql sql, Footprint footprint, Parameters parameters) throws SQLException {
-    return thenProbe(sql, footprint, parameters, all -> query(all, false, parameters));
-  }
-
-  /**
-   * A small probe shares the statement's round trip. The driver sends both before it reads, so with
-   * a large one it would wait for the server while that waits to send the statement's rows.
-   */
-  private Probed thenProbe(Sql sql, Footprint footprint, Parameters parameters, Execution execution)
-      throws SQLException {
+    Footprint footprint = plan.footprint();
     Sql probe = footprint.probe();
+    long bytes = probe.text().length() + probe.parameters().stream().mapToLong(values::bytes).sum();
     boolean together =
         sql.parameters().size() + probe.parameters().size() <= Limits.PARAMETERS
-            && probe.text().length() + parameters.bytes(probe.parameters()) <= UNREAD_BYTES;
+            && bytes <= UNREAD_BYTES;
     String removal = database.lastRemoval();
-    Statement statement = execution.run(together ? footprint.after(sql) : sql);
+    Sql all = together ? footprint.after(sql) : sql;
+    Statement statement =
+        plan.analysis().kind() != Kind.CREATE_TABLE_AS && !plan.writes()
+            ? query(all, false, values)
+            : run(all, values, own);
     ResultSet rows = statement.getResultSet();
     long count = statement.getLargeUpdateCount();
-    return new Probed(
-        rows,
-        count,
-        together ? text(trailing(statement)) : probeAfter(removal, footprint, parameters));
+    String labels = together ? text(trailing(statement)) : probeAfter(removal, footprint, values);
+    return new Answer(rows, count, known.addList(labels));
   }
 
   /** Runs one of the guard's statements, which the caller's timeout and cancellation also end. */
@@ -129,14 +119,14 @@ final class Runner {
   }
 
   /**
-   * The same for a {@link ShortWrite}. Behind a pooler the guard cannot see that one waits for its
+   * The same for a {@link SelfCommit}. Behind a pooler the guard cannot see that one waits for its
    * table, but can limit that wait at no cost.
    */
   PreparedStatement commitImpatiently(Sql sql, Parameters parameters, Object... own)
       throws SQLException {
     return GuardRole.isPooled(physical)
         ? GuardRole.with(
-            physical, "lock_timeout", ShortPlan.PATIENCE, () -> commit(sql, parameters, own))
+            physical, "lock_timeout", WriteSql.PATIENCE, () -> commit(sql, parameters, own))
         : commit(sql, parameters, own);
   }
 
@@ -157,21 +147,31 @@ final class Runner {
     void run() throws SQLException;
   }
 
-  /** Runs an update in a transaction. If false, it had a bearable error and changed nothing. */
+  /** If false, the update had a bearable error and changed nothing. */
+  @CanIgnoreReturnValue
   boolean attempt(Update update, Predicate<SQLException> bearable) throws SQLException {
-    runOwn(Sql.of("SAVEPOINT pmesh_attempt"));
-
+    boolean saves = !physical.getAutoCommit() || !isIdle();
+    if (saves) {
+      runOwn(Sql.of("SAVEPOINT pmesh_attempt"));
+    }
     try {
       update.run();
     } catch (SQLException e) {
       if (!bearable.test(e)) {
         throw e;
+      } else if (saves) {
+        undoAttempt();
       }
-      undoAttempt();
       return false;
     }
-    runOwn(Sql.of("RELEASE pmesh_attempt"));
+    if (saves) {
+      runOwn(Sql.of("RELEASE pmesh_attempt"));
+    }
     return true;
+  }
+
+  private boolean isIdle() throws SQLException {
+    return physical.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE;
   }
 
   /** As {@link #run}, with a savepoint in the same round trip. */
@@ -203,12 +203,6 @@ final class Runner {
     return fetchSize > 0 && !whole && !physical.getAutoCommit();
   }
 
-  /** Whether the driver sends strings as {@code varchar}, and does not leave their type open. */
-  boolean typesStrings() throws SQLException {
-    BaseConnection driver = physical.unwrap(BaseConnection.class);
-    return driver.getStringVarcharFlag() && driver.getPreferQueryMode() != PreferQueryMode.SIMPLE;
-  }
-
   /** Whether the driver quotes the names of the generated keys that are asked for. */
   boolean quotesKeys() throws SQLException {
     return physical.unwrap(BaseConnection.class).getQueryExecutor().getQuoteReturningIdentifiers();
@@ -229,11 +223,10 @@ final class Runner {
    */
   String probeAfter(String removal, Footprint footprint, Parameters parameters)
       throws SQLException {
-    if (physical.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE
-        || footprint.inputs().stream().allMatch(input -> input.range() == null)) {
+    if (!isIdle() || footprint.inputs().stream().allMatch(input -> input.range() == null)) {
       return probe(footprint, parameters);
     }
-    Sql both = Sql.concat(footprint.probe(), "; " + Reads.REMOVAL);
+    Sql both = Sql.concat(footprint.probe(), "; " + QuerySender.REMOVAL);
     try (PreparedStatement probe = physical.prepareStatement(both.text())) {
       String labels = text(execute(probe, both, parameters).getResultSet());
       String now = text(trailing(probe));
@@ -256,18 +249,26 @@ final class Runner {
     return single.getString(1);
   }
 
+  /** Counts rows that are all fetched, and rewinds them. */
+  static int count(ResultSet rows) throws SQLException {
+    rows.last();
+    int count = rows.getRow();
+    rows.beforeFirst();
+    return count;
+  }
+
   /**
    * Runs a statement once for each entry.
    *
    * @param returned is given each row that is returned
    */
-  long[] batch(Sql sql, List<Parameters> entries, RowMapper<?> returned, Object... own)
+  long[] batch(Sql sql, List<Entry> entries, Function<Entry, Object[]> own, RowMapper<?> returned)
       throws SQLException {
     // Unless it is to keep the rows, the driver counts none for a statement that returns some.
     try (PreparedStatement statement =
         physical.prepareStatement(sql.text(), Statement.RETURN_GENERATED_KEYS)) {
-      for (Parameters entry : entries) {
-        bind(statement, sql, entry, own);
+      for (Entry entry : entries) {
+        bind(statement, sql, entry.values(), own.apply(entry));
         statement.addBatch();
       }
       watch(statement);
@@ -283,8 +284,9 @@ final class Runner {
   PreparedStatement describe(Sql sql, Parameters parameters) throws SQLException {
     PreparedStatement statement = keep(physical.prepareStatement(sql.text()));
     for (int i = 0; i < sql.parameters().size(); i++) {
-      if (parameters.isSet(sql.parameters().get(i))) {
-        parameters.bind(sql.parameters().get(i), statement, i + 1);
+      Parameters.Value value = parameters.get(sql.parameters().get(i));
+      if (value != null) {
+        Encoder.bind(value, statement, i + 1);
       }
     }
     return statement;
@@ -353,12 +355,13 @@ final class Runner {
     List<Integer> numbers = sql.parameters();
     for (int i = 0; i < numbers.size(); i++) {
       int number = numbers.get(i);
-      if (number > 0) {
-        parameters.bind(number, statement, i + 1);
-      } else if (own[-number - 1] instanceof String text) {
-        statement.setString(i + 1, text);
+      Parameters.Value value = number > 0 ? parameters.get(number) : null;
+      if (value != null) {
+        Encoder.bind(value, statement, i + 1);
+      } else if (number < 0) {
+        Encoder.bind(own[-number - 1], statement, i + 1);
       } else {
-        statement.setObject(i + 1, own[-number - 1]);
+        throw new SQLException("no value for parameter " + number, "22023");
       }
     }
   }

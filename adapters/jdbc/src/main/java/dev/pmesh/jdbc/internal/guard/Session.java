@@ -1,11 +1,30 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.guard.check.Clearance;
+import dev.pmesh.jdbc.internal.guard.check.GivenValues;
+import dev.pmesh.jdbc.internal.guard.check.Readers;
+import dev.pmesh.jdbc.internal.guard.plan.Attribution;
+import dev.pmesh.jdbc.internal.guard.plan.Entry;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.Mode;
+import dev.pmesh.jdbc.internal.guard.plan.Mode.Commits;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.Planner;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Steps;
+import dev.pmesh.jdbc.internal.guard.plan.Steps.Way;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
+import dev.pmesh.jdbc.internal.guard.plan.WritePlan;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.GuardRole;
@@ -15,8 +34,8 @@ import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.jdbc.internal.store.Sweeps;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.schema.HiddenTables;
 import java.sql.Connection;
@@ -32,6 +51,8 @@ import org.postgresql.core.BaseConnection;
 final class Session {
   private static final int TRIES = 6;
 
+  private static final String ONE_SNAPSHOT = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ";
+
   private final Guard guard;
   private final Gate gate;
   private final Connection physical;
@@ -44,7 +65,7 @@ final class Session {
   private Readers readers;
   private boolean permittedRowsOnly;
 
-  interface Step<T> {
+  interface Task<T> {
     T run(Plans plans, Plan plan) throws SQLException;
   }
 
@@ -67,11 +88,6 @@ final class Session {
     readers = Readers.of(gate, destination);
   }
 
-  /** Says whose rows the statement that is about to run has to do with. */
-  void attribute(Attribution members) {
-    readers = readers.about(members);
-  }
-
   void setPermittedRowsOnly(boolean only) {
     permittedRowsOnly = only;
   }
@@ -84,9 +100,7 @@ final class Session {
   void workFor(Runner caller) {
     runner = caller;
     kind = null;
-    if (!readers.attribution().known().isEmpty()) {
-      attribute(Attribution.UNKNOWN);
-    }
+    readers = readers.about(Attribution.UNKNOWN);
   }
 
   Runner runner() {
@@ -202,11 +216,6 @@ final class Session {
     return given;
   }
 
-  /** Whether a write may commit by itself: in auto-commit mode, with nothing else set. */
-  boolean allowsShortWrites() throws SQLException {
-    return isFree() && readers.targets().size() == 1 && !transaction.conflicts().hasOneSnapshot();
-  }
-
   @CanIgnoreReturnValue
   ServerClock serverClock() throws SQLException {
     return database().clock().sampled(physical);
@@ -232,25 +241,21 @@ final class Session {
         sql,
         (plans, plan) ->
             switch (plan.analysis().kind()) {
-              case COMMIT -> commit(((ReadPlan) plan).bare().text());
+              case COMMIT -> commit(plan.bare().text());
               case ROLLBACK -> {
                 transaction.rollback();
                 yield Outcome.count(0);
               }
-              case BEGIN, SAVEPOINT -> control((ReadPlan) plan);
+              case BEGIN, SAVEPOINT -> control(plan);
               case SETTING -> {
-                transaction.noteSetting(((ReadPlan) plan).bare().text().startsWith("set local"));
-                yield control((ReadPlan) plan);
+                transaction.noteSetting(plan.bare().text().startsWith("set local"));
+                yield control(plan);
               }
-              default -> {
-                requireListedTypes(plans, parameters);
-                boolean keyed = plan.footprint().rangesHold(parameters, runner.typesStrings());
-                yield touchData(plans, keyed ? plan : plan(plans, Plans.UNKEYED + sql), parameters);
-              }
+              default -> touchData(plans, fitted(plans, plan, sql, parameters), parameters);
             });
   }
 
-  private Outcome control(ReadPlan plan) throws SQLException {
+  private Outcome control(Plan plan) throws SQLException {
     boolean failed = transaction.hasFailed();
     transaction.conflicts().noteControl(plan.bare().text());
     runner.runOwn(plan.bare());
@@ -261,45 +266,27 @@ final class Session {
     return Outcome.count(0);
   }
 
-  /** Runs a batch as one pipeline, unless each entry needs its own round trips. */
-  Optional<long[]> pipeline(String sql, List<Parameters> entries) throws SQLException {
+  /** The plan, or one with no key ranges if these do not hold for the values. */
+  private Plan fitted(Plans plans, Plan plan, String sql, Parameters values) throws SQLException {
+    return plan.footprint().rangesHold(values) ? plan : plan(plans, Plans.UNKEYED + sql);
+  }
+
+  /** Runs a batch whose labels the zone has taken on, unless each entry needs steps of its own. */
+  Optional<long[]> batch(String sql, List<Entry> entries) throws SQLException {
     return planned(
         sql,
         (plans, keyed) -> {
           Plan plan = keyed;
-          for (Parameters entry : entries) {
-            requireListedTypes(plans, entry);
-            if (!plan.footprint().rangesHold(entry, runner.typesStrings())) {
-              plan = plan(plans, Plans.UNKEYED + sql);
-            }
+          for (Entry entry : entries) {
+            plan = fitted(plans, plan, sql, entry.values());
           }
-          if (!(plan instanceof WritePlan write)
-              || !write.isSelfLabelled()
-              || write.isAttended()
-              || !ErasedRows.unnamed(gate.policy(), plan, entries).isEmpty()
-              || plan.width() > 0) {
+          if (!(plan instanceof WritePlan write && write.takesBatches())) {
             return Optional.empty();
           }
-          Zone zone = gate.zone();
-          entries.forEach(entry -> entry.joinInto(zone, readers));
           transaction.joinSettings(plan);
-          if (gate.policy().consent().isUsed()) {
-            requireSwept(plan.footprint());
-            attribute(Attribution.pinned(gate.policy(), plan, entries));
-          }
-          runner.unprepared = plan.analysis().readsClock();
-          requirePrimary();
           database().requireCurrent(plans.schema());
-          transaction.conflicts().expect(runner, plans, plan, entries.get(0));
-          Writes writes = new Writes(this, runner, plans, write);
-          for (Parameters entry : entries) {
-            writes.noteGiven(entry);
-          }
-          Work<long[]> batch = () -> new BatchWrite(writes).run(entries);
-          return Optional.of(
-              gate.policy().consent().isUsed()
-                  ? transaction.erasures().around(gate, write, entries, batch)
-                  : batch.run());
+          Steps steps = Planner.steps(plan, entries, gate.policy(), mode(), null);
+          return Optional.of(new WriteSender(begin(plans, steps)).send());
         });
   }
 
@@ -329,8 +316,8 @@ final class Session {
     }
   }
 
-  /** Runs a step on a statement's plan, and again if the guard stops it and nothing is lost so. */
-  <T> T planned(String sql, Step<T> step) throws SQLException {
+  /** Runs a task on a statement's plan, and again if the guard stops it and nothing is lost so. */
+  <T> T planned(String sql, Task<T> task) throws SQLException {
     for (int tries = 1; ; tries++) {
       boolean repeatable = transaction.hasNothingToLose();
       transaction.forgetIfOver();
@@ -344,7 +331,7 @@ final class Session {
         plan = plan(plans, sql);
         kind = plan.analysis().kind();
         try {
-          T result = step.run(plans, plan);
+          T result = task.run(plans, plan);
           if (repeatable && plan.isQueryOfNoTable()) {
             transaction.noteOpeningQuery(sql);
           }
@@ -373,49 +360,100 @@ final class Session {
   }
 
   private Outcome touchData(Plans plans, Plan plan, Parameters parameters) throws SQLException {
-    runner.unprepared = plan.analysis().readsClock();
     transaction.joinSettings(plan);
     if (needsNoZone(plan) && parameters.holdNoZonesData()) {
+      requireListedTypes(plans, parameters);
       awaitReplayIfIdle();
-      ResultSet rows =
-          runner.probedQuery(((ReadPlan) plan).bare(), plan.footprint(), parameters).rows();
+      runner.unprepared = plan.analysis().readsClock();
       Footprint none = plan.footprint();
+      ResultSet rows = requireNonNull(probed(plan.bare(), plan, parameters).rows());
       return Outcome.of(plan, rows, new Clearance(readers, none, new RowLabels(none)), -1);
     }
-    parameters.joinInto(gate.zone(), readers);
+    Zone zone = gate.zone();
+    zone.join(readers.ofOthers(parameters, zone), "a statement's parameter");
     database().requireCurrent(plans.schema());
-    if (replay != null
-        && replay.mayWander()
-        && plan instanceof ReadPlan
-        && transaction.isAbsent()) {
-      // The wait for the standby, the query and its probes must all reach one server.
-      return onOneStandby(() -> runScreened(plans, plan, parameters));
+    Work<Outcome> statement = () -> run(plans, plan, parameters, null);
+    if (plan.writes() || plan.analysis().created() != null || !transaction.isAbsent()) {
+      return statement.run();
     }
-    return runScreened(plans, plan, parameters);
-  }
-
-  /** As in {@link Reads#run}, a second try has one snapshot. */
-  private Outcome onOneStandby(Work<Outcome> query) throws SQLException {
     try {
-      return inOwnTransaction(query);
+      // The wait for the standby, the query and its probes must all reach one server.
+      return replay != null && replay.mayWander() ? inOwnTransaction(statement) : statement.run();
     } catch (SQLException e) {
       if (Stop.of(e) != Stop.INPUT_ROSE) {
         throw e;
       }
     }
+    // An erasure came between the query and its probe. The next one waits for a transaction. It
+    // cannot wait for a standby's, so there both get one snapshot.
     runner.release();
     transaction.forgetIfOver();
     return inOwnTransaction(
         () -> {
-          own().run(Reads.ONE_SNAPSHOT);
-          // The wait for the standby begins the transaction anew.
-          transaction.noteControl(Reads.ONE_SNAPSHOT);
-          return query.run();
+          if (replay != null) {
+            own().run(ONE_SNAPSHOT);
+            // The wait for the standby begins the transaction anew.
+            transaction.noteControl(ONE_SNAPSHOT);
+          }
+          return statement.run();
         });
   }
 
+  /**
+   * Plans a statement of the zone's and sends it.
+   *
+   * @param screened as for {@link Planner#steps}
+   */
+  Outcome run(Plans plans, Plan plan, Parameters values, @Nullable Attribution screened)
+      throws SQLException {
+    List<Entry> entry = List.of(new Entry(values, gate.zone().learnt().subjects()));
+    Mode mode = mode();
+    Steps steps = Planner.steps(plan, entry, gate.policy(), mode, screened);
+    if (steps.way() == Way.SCREENED) {
+      return new Screening(this, plans, steps, mode).run();
+    }
+    Run run = begin(plans, steps);
+    if (!plan.writes()) {
+      return new QuerySender(run, plans).send();
+    }
+    var unused = new WriteSender(run).send();
+    return run.outcome();
+  }
+
+  private Run begin(Plans plans, Steps steps) {
+    runner.unprepared = false;
+    readers = readers.about(steps.attribution());
+    return new Run(this, plans, database(), readers, given, steps);
+  }
+
+  private Mode mode() throws SQLException {
+    Conflicts conflicts = transaction.conflicts();
+    boolean alone = isFree() && readers.targets().size() == 1 && !conflicts.hasOneSnapshot();
+    return new Mode(
+        alone ? Commits.STATEMENT : transaction.isCallers() ? Commits.CALLER : Commits.GUARD,
+        readers.targets(),
+        guard.isStandby(),
+        conflicts.isSerializable(),
+        transaction.hasWritten(),
+        transaction.isRelayed(),
+        permittedRowsOnly,
+        runner.fetchSize,
+        runner.streams(),
+        transaction.mostKeyBytes());
+  }
+
+  /** The labels of a footprint's rows as they are now, with the transaction's own. */
+  RowLabels probe(Footprint footprint, Parameters values) throws SQLException {
+    return transaction.ownWrites(footprint).addList(runner.probe(footprint, values));
+  }
+
+  /** Runs a statement, and then takes the same. */
+  Answer probed(Sql sql, Plan plan, Parameters values, Object... own) throws SQLException {
+    return runner.probed(sql, plan, transaction.ownWrites(plan.footprint()), values, own);
+  }
+
   /** Runs a query of auto-commit mode in a transaction, which its rows must outlast. */
-  Outcome inOwnTransaction(Work<Outcome> query) throws SQLException {
+  private Outcome inOwnTransaction(Work<Outcome> query) throws SQLException {
     boolean whole = runner.whole;
     runner.whole = true;
     try {
@@ -425,32 +463,11 @@ final class Session {
     }
   }
 
-  private Outcome runScreened(Plans plans, Plan plan, Parameters parameters) throws SQLException {
-    Execution execution = new Execution(this, plans, permittedRowsOnly);
-    if (!gate.policy().consent().isUsed()) {
-      return execution.run(plan, parameters);
-    }
-    requireSwept(plan.footprint());
-    return new Screening(this, plans, plan, parameters).run(execution);
-  }
-
   void requireSwept(Footprint footprint) throws SQLException {
     Footprint.Sources sources = footprint.sources(gate.policy());
     if (!sources.areSwept()) {
       Sweeps.admit(access(), Maps.transformValues(sources.whose(), Whose::column), gate::policy);
     }
-  }
-
-  /** A statement that is forbidden whichever rows it meets need not run. Gives its least label. */
-  @CanIgnoreReturnValue
-  Label checkAhead(Plans plans, Footprint footprint) throws SQLException {
-    Policy policy = gate.policy();
-    Label least = footprint.sources(policy).all();
-    if (!readers.allow(policy, least)) {
-      plans.requireFresh(access(), footprint.relations());
-      new Clearance(readers, footprint, new RowLabels(footprint)).check(gate.zone());
-    }
-    return least;
   }
 
   private Plan plan(Plans plans, String sql) throws SQLException {
@@ -543,11 +560,5 @@ final class Session {
   private SQLException disown() throws SQLException {
     physical.close();
     return new SQLException("this connection no longer leads to the verified server", "08006");
-  }
-
-  void requirePrimary() throws SQLException {
-    if (guard.isStandby()) {
-      throw new SQLException("a standby takes no writes", "25006");
-    }
   }
 }

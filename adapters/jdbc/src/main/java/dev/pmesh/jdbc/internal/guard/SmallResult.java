@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.ReadPlan;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Sql;
 import java.sql.ResultSet;
@@ -17,27 +19,14 @@ final class SmallResult {
   private static final int ROW_BYTES = 250;
   private static final Pattern ROWS = Pattern.compile(" rows=(\\d{1,9}) width=\\d+\\)$");
 
-  private final ReadPlan plan;
-
-  /** A mere hint, and null until the server's plan has been seen. */
-  private volatile @Nullable Boolean promising;
-
-  SmallResult(ReadPlan plan) {
-    this.plan = plan;
-    Analysis analysis = plan.analysis();
-    if (analysis.kind() != Analysis.Kind.SELECT
-        || analysis.extensible()
-        || plan.width() > ROW_BYTES
-        || plan.footprint().inputs().stream().allMatch(input -> input.range() != null)) {
-      promising = false;
-    }
-  }
+  private SmallResult() {}
 
   /** All rows, or null if they are to be fetched in portions. */
-  @Nullable ResultSet fetch(Runner runner, Parameters parameters) throws SQLException {
-    Boolean known = promising;
-    if (!(known != null ? known : isParallelAndSmall(runner, parameters))) {
-      promising = false;
+  static @Nullable ResultSet fetch(Runner runner, ReadPlan plan, Parameters parameters)
+      throws SQLException {
+    Boolean known = plan.seemsSmall;
+    if (!(known != null ? known : isParallelAndSmall(runner, plan, parameters))) {
+      plan.seemsSmall = false;
       return null;
     }
     Sql bounded =
@@ -52,11 +41,18 @@ final class SmallResult {
             && rows.getRow() < MOST_ROWS
             && rows.getRow() == rows.getInt(rows.getMetaData().getColumnCount());
     rows.beforeFirst();
-    promising = whole;
+    plan.seemsSmall = whole;
     return whole ? rows : null;
   }
 
-  private boolean isParallelAndSmall(Runner runner, Parameters parameters) throws SQLException {
+  private static boolean isParallelAndSmall(Runner runner, ReadPlan plan, Parameters parameters)
+      throws SQLException {
+    if (plan.analysis().kind() != Analysis.Kind.SELECT
+        || plan.analysis().extensible()
+        || plan.width() > ROW_BYTES
+        || plan.footprint().inputs().stream().allMatch(input -> input.range() != null)) {
+      return false;
+    }
     ResultSet steps =
         runner.run(Sql.concat("EXPLAIN ", plan.streamed()), parameters).getResultSet();
     Matcher estimate = ROWS.matcher(Runner.text(steps));

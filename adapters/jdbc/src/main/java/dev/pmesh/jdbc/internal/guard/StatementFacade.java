@@ -2,6 +2,8 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
@@ -63,7 +65,8 @@ final class StatementFacade extends Facade {
       @Nullable String prepared,
       @Nullable Object preparedKeys,
       int type,
-      int holdability) {
+      int holdability)
+      throws SQLException {
     this.session = session;
     this.owner = owner;
     this.physical = physical;
@@ -92,7 +95,7 @@ final class StatementFacade extends Facade {
       throw new SQLException("the statement is closed", "55000");
     }
     if (method.getDeclaringClass() == PreparedStatement.class && name.startsWith("set")) {
-      parameters.set(method, arguments);
+      runner.encoder.set(parameters, method, arguments);
       return null;
     }
     return switch (name) {

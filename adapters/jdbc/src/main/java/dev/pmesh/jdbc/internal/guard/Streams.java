@@ -9,6 +9,7 @@ import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.sql.Types;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.ByteStreamWriter;
 
 /** Reads a parameter that is given as a stream, since its value may be bound more than once. */
@@ -17,8 +18,19 @@ final class Streams {
 
   private Streams() {}
 
-  /** Gives bytes or a string. As with the driver, text may end before its length. */
-  static Object read(String setter, Object[] arguments) throws SQLException {
+  static boolean isStream(@Nullable Object value) {
+    return value instanceof InputStream
+        || value instanceof Reader
+        || value instanceof ByteStreamWriter;
+  }
+
+  /** A setter's value, with bytes or a string for a stream. Text may end before its length. */
+  static @Nullable Object read(String setter, Object[] arguments) throws SQLException {
+    if (!isStream(arguments[1])) {
+      return arguments[1];
+    } else if (arguments[1] instanceof ByteStreamWriter writer) {
+      return written(writer, arguments[0]);
+    }
     boolean object = setter.equals("setObject");
     boolean sized = arguments.length > 2 && !object;
     long length = sized ? ((Number) arguments[2]).longValue() : Long.MAX_VALUE;
@@ -51,7 +63,7 @@ final class Streams {
   }
 
   /** The driver would fill up with zeros, as when a writer has been used before. */
-  static byte[] written(ByteStreamWriter writer, Object number) throws SQLException {
+  private static byte[] written(ByteStreamWriter writer, Object number) throws SQLException {
     int length = writer.getLength();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try {

@@ -3,10 +3,20 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.check.Clearance;
+import dev.pmesh.jdbc.internal.guard.check.Readers;
+import dev.pmesh.jdbc.internal.guard.check.TableChecks;
+import dev.pmesh.jdbc.internal.guard.plan.CopyRecords;
+import dev.pmesh.jdbc.internal.guard.plan.Entry;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
+import dev.pmesh.jdbc.internal.guard.plan.Strangers;
+import dev.pmesh.jdbc.internal.store.Copies;
 import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Qualifier;
-import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
@@ -18,8 +28,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** CREATE TABLE AS. The new table is enrolled at once, under the label of the whole query. */
-record TableCreation(
-    Session session, Runner runner, Plans plans, ReadPlan plan, Parameters parameters) {
+record TableCreation(Session session, Plans plans, Plan plan, Entry entry) {
 
   Outcome run() throws SQLException {
     if (!session.transaction().isAbsent()) {
@@ -27,28 +36,30 @@ record TableCreation(
     }
     Relation created = Objects.requireNonNull(plan.analysis().created());
     Gate gate = session.readers().gate();
+    Runner runner = session.runner();
+    Parameters parameters = entry.values();
     Target table = store(session, plans, created);
-    RowLabels rows = rows(runner.probe(plan.footprint(), parameters));
+    RowLabels rows = session.probe(plan.footprint(), parameters);
     Clearance inputs = clearance(rows);
     Label before = inputs.check(gate.zone());
-    Label read = gate.send(table).join(before);
-    if (table.under(gate.policy()).check(read) != Verdict.ALLOW) {
+    TableChecks checks = new TableChecks(gate, table);
+    Label read = checks.send().join(before);
+    if (!checks.mayHold(gate.policy(), read)) {
       List<AuditEvent.Entry> parts = new ArrayList<>(gate.zone().trail());
       parts.addAll(inputs.parts());
-      gate.check(read, table, plan.footprint().origin(), gate.zone().id(), parts);
+      checks.requireHeld(read, plan.footprint().origin(), parts);
     }
     inputs.countInto(table);
     boolean marks = haveStrangers(table, rows);
-    Label label = marks ? Strangers.marked(gate, table, read) : read;
+    Label label = marks ? checks.marked(read) : read;
     String text = StoredLabel.textOfCopy(label);
     return session
         .transaction()
         .atomically(
             () -> {
               session.transaction().limitIdling();
-              Runner.Probed both =
-                  runner.probed(statement(created), plan.footprint(), parameters, text);
-              RowLabels copied = rows(both.labels());
+              Answer both = session.probed(statement(created), plan, parameters, text);
+              RowLabels copied = both.inputs();
               Clearance after = clearance(copied);
               if (!label.covers(after.check(gate.zone()))
                   || (!marks && haveStrangers(table, copied))) {
@@ -58,7 +69,9 @@ record TableCreation(
               String key =
                   Runner.text(
                       runner.run(adopt, parameters, created.sqlName(), text).getResultSet());
-              CopyRecords.noteCreation(session, plan);
+              var unused =
+                  Copies.note(
+                      session.own(), created, Copies.Kind.CREATE, CopyRecords.links(plan, created));
               HighWater highWater = session.database().highWater(plans.schema());
               highWater.register(Map.of(key, label));
               highWater.noteMeanings(session.own(), label.anonymous());
@@ -89,11 +102,7 @@ record TableCreation(
   private boolean haveStrangers(Target table, RowLabels rows) throws SQLException {
     Readers readers = session.readers();
     return Strangers.areInCopy(
-        readers.gate(), plan, parameters, table, rows, readers.attribution());
-  }
-
-  private RowLabels rows(String labels) {
-    return new RowLabels(plan.footprint()).addList(labels);
+        readers.gate().policy(), plan, entry, table, rows, readers.attribution());
   }
 
   private Clearance clearance(RowLabels rows) {

@@ -2,6 +2,11 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.check.TableChecks;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
+import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -18,9 +23,9 @@ record TableLabels(Session session, Plans plans, Input whole) {
   void wroteAnyRow(Label grounds) throws SQLException {
     Gate gate = session.readers().gate();
     Transaction transaction = session.transaction();
-    Label label = gate.send(whole.store()).join(grounds);
+    Label label = new TableChecks(gate, whole.store()).send().join(grounds);
     admit(label);
-    transaction.ending().confirmAtCommit();
+    transaction.ending().confirmAtCommitIf(true);
     if (!everyReadHas(label)) {
       raiseFloor(label);
     }
@@ -36,8 +41,7 @@ record TableLabels(Session session, Plans plans, Input whole) {
     if (!everyReadHas(grounds)) {
       raiseFloor(grounds);
       if (transaction.isCallers()) {
-        Label covered = whole.held(gate.policy(), label);
-        transaction.decision().leftAlone(whole, covered, gate.zone(), grounds, null);
+        transaction.decision().leftAlone(gate, whole, label, grounds, null);
       }
     }
   }
@@ -47,6 +51,13 @@ record TableLabels(Session session, Plans plans, Input whole) {
     session.transaction().holdings().add(session.readers().gate(), whole, label);
     raiseHighWater(label);
     session.transaction().wrote(whole, label);
+  }
+
+  /** Gives a label with {@code Strangers}' mark, once the table admits that. */
+  Label mark(Label label) throws SQLException {
+    Label marked = new TableChecks(session.readers().gate(), whole.store()).marked(label);
+    raiseHighWater(marked);
+    return marked;
   }
 
   /**
@@ -68,9 +79,9 @@ record TableLabels(Session session, Plans plans, Input whole) {
         // It may have been closed meanwhile.
         plans.requireFresh(session.access(), List.of(table));
         if (OpenTable.isListed(policy, sink)) {
-          gate.check(all, clients, gate.self().name(), gate.zone().id());
+          new TableChecks(gate, clients).send(all);
         } else if (!whole
-            .held(policy, whole.storedHighWater(session.beside()))
+            .held(policy, storedHighWater(table, session.beside()))
             .covers(label.anonymous())) {
           throw new SQLException(
               table.name()
@@ -89,10 +100,39 @@ record TableLabels(Session session, Plans plans, Input whole) {
     Gate gate = session.readers().gate();
     Ending ending = session.transaction().ending();
     Label due = label.join(ending.floorOf(whole.table()));
-    for (Label row : whole.closedBy(due, gate.policy(), session.own())) {
+    for (Label row : closedBy(whole, due, gate.policy(), session.own())) {
       session.transaction().holdings().add(gate, whole, row);
     }
     ending.raiseFloorAtCommit(whole.table(), label);
+  }
+
+  /**
+   * What the table's rows would have with a label for them all, as far as it may hold them now and
+   * then no longer. They are read only if the high-water label leaves room for that.
+   */
+  static List<Label> closedBy(Input whole, Label floor, Policy policy, Access rows)
+      throws SQLException {
+    if (whole.store().under(policy).carrier()) {
+      return List.of();
+    }
+    if (whole.mayHold(policy, storedHighWater(whole.table(), rows).join(floor))) {
+      return List.of();
+    }
+    return rows
+        .run(
+            "SELECT DISTINCT " + StoredLabel.COLUMN + " FROM " + whole.table().relation().sqlName())
+        .stream()
+        .map(row -> StoredLabel.parse(row).label())
+        .filter(row -> whole.mayHold(policy, row) && !whole.mayHold(policy, row.join(floor)))
+        .map(floor::join)
+        .toList();
+  }
+
+  /** The guard's copy may be lower. */
+  private static Label storedHighWater(Table table, Access access) throws SQLException {
+    return StoredLabel.parse(
+            access.run("SELECT high_water FROM pmesh.tables WHERE id = ?", table.id()).get(0))
+        .label();
   }
 
   boolean everyReadHas(Label label) {

@@ -4,6 +4,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.check.Holdings;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -53,7 +58,6 @@ final class Transaction {
   private final Conflicts conflicts;
   private final Decision decision;
   private final Holdings holdings = new Holdings();
-  private final LateErasures erasures = new LateErasures();
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
   private final Ending ending;
@@ -91,10 +95,6 @@ final class Transaction {
 
   Decision decision() {
     return decision;
-  }
-
-  LateErasures erasures() {
-    return erasures;
   }
 
   Holdings holdings() {
@@ -199,6 +199,11 @@ final class Transaction {
       throw new SQLException(
           "SET in a transaction cannot be traced: use SET LOCAL, or autocommit", "42000");
     }
+  }
+
+  /** The label of what was set in it. */
+  Label settings() {
+    return isUntouched() ? Label.PUBLIC : settings;
   }
 
   /**
@@ -329,13 +334,7 @@ final class Transaction {
    * in the caller's, which then fails as it would on any error.
    */
   <T> T atomically(Work<T> work) throws SQLException {
-    return atomically(
-        () -> {
-          T result = work.run();
-          erasures.checkAgain();
-          return result;
-        },
-        () -> commit("COMMIT"));
+    return atomically(work, () -> commit("COMMIT"));
   }
 
   <T> T atomically(Work<T> work, Work<?> commit) throws SQLException {

@@ -3,17 +3,22 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.check.Origins;
+import dev.pmesh.jdbc.internal.guard.plan.Inheritance;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Subjects;
-import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -23,7 +28,7 @@ import java.util.stream.Collectors;
 
 /**
  * The rows that {@link Screening} leaves out although no member of theirs has refused: those with
- * {@link Strangers}' data, and those with no member. It finds them, so that they pass while
+ * {@code Strangers}' data, and those with no member. It finds them, so that they pass while
  * everybody consents, and are reported otherwise. See journal/bugs/copy-reads-as-empty.md.
  *
  * @param sifted by scan, where marked rows are left out or take their members' rows along
@@ -90,23 +95,13 @@ record UnattributedRows(
       Table table = input(scan).table();
       Label label = plan.footprint().sources(policy).fixed().get(scan).withoutSubjects();
       gate.count(
-          plan.footprint().origins(gate).of(scan),
+          Origins.of(gate, plan.footprint()).of(scan),
           session.readers().last(),
           label,
           FlowCount.Outcome.OMITTED);
       Map<String, Long> recorded = RECORDED.computeIfAbsent(table, t -> new ConcurrentHashMap<>());
       if (!Objects.equals(recorded.get(reader), policy.edition())) {
-        gate.record(
-            new AuditEvent(
-                AuditEvent.Kind.OMISSION,
-                label,
-                table.name(),
-                reader,
-                RULE,
-                policy.version(),
-                gate.zone().id(),
-                List.of(),
-                1));
+        gate.record(session.readers().omission(table, label, RULE, 1));
         recorded.put(reader, policy.edition());
       }
     }

@@ -1,15 +1,20 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.check.Clearance;
+import dev.pmesh.jdbc.internal.guard.plan.Footprint;
+import dev.pmesh.jdbc.internal.guard.plan.Input;
+import dev.pmesh.jdbc.internal.guard.plan.Parameters;
+import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
-import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Script;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
@@ -47,8 +52,27 @@ final class Untraced {
   private static final String SETTERS =
       "SELECT 1 FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'pmesh'::regnamespace AND prosrc ~* 'set_config' LIMIT 1";
 
-  record Result(Analysis analysis, Footprint footprint, int width, boolean writes)
-      implements Plan {}
+  /** Stands in for the plan of such a statement's result. */
+  private static final class Result extends Plan {
+    private final int width;
+    private final boolean writes;
+
+    Result(Plan nothing, Footprint footprint, int width, boolean writes) {
+      super(nothing.analysis(), footprint, null);
+      this.width = width;
+      this.writes = writes;
+    }
+
+    @Override
+    public int width() {
+      return width;
+    }
+
+    @Override
+    public boolean writes() {
+      return writes;
+    }
+  }
 
   private final Session session;
   private final Gate gate;
@@ -86,11 +110,8 @@ final class Untraced {
     if (tokens(sql).stream().anyMatch(token -> token.is("returning"))) {
       return sql;
     }
-    List<String> columns = List.of(wanted instanceof String[] named ? named : new String[] {"*"});
-    return CharMatcher.is(';').trimTrailingFrom(Script.split(sql).get(0))
-        + "\nRETURNING "
-        + String.join(
-            ", ", columns.stream().map(name -> name.equals("*") ? name : Sql.quote(name)).toList());
+    List<String> columns = wanted instanceof String[] named ? List.of(named) : List.of();
+    return GeneratedKeys.returning(Script.split(sql).get(0), "", columns, false);
   }
 
   private static List<Token> tokens(String sql) {
@@ -179,8 +200,7 @@ final class Untraced {
     if (OpaqueCalls.mayBeReachedFrom(sql.text() + " " + changed, session.own())) {
       gain(gate.policy().anything());
     }
-    Transaction transaction = session.transaction();
-    RowLabels rows = transaction.ownWrites(footprint).addList(runner.probe(footprint, parameters));
+    RowLabels rows = session.probe(footprint, parameters);
     Clearance clearance = new Clearance(session.readers(), footprint, rows).deliver();
     List<Table> tables = footprint.inputs().stream().map(Input::table).toList();
     gain(
@@ -204,9 +224,8 @@ final class Untraced {
     if (result == null) {
       return Outcome.count(Math.max(0, done.getLargeUpdateCount()));
     }
-    var plan =
-        new Result(nothing.analysis(), footprint, width(result.getMetaData()), !written.isEmpty());
-    return Outcome.counted(plan, result, clearance);
+    var plan = new Result(nothing, footprint, width(result.getMetaData()), !written.isEmpty());
+    return Outcome.of(plan, result, clearance, Runner.count(result));
   }
 
   /** Also lists the tables that were written. It throws the refusal for one that keeps no label. */

@@ -1,0 +1,332 @@
+package dev.pmesh.jdbc.internal.guard.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Members;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Screen;
+import dev.pmesh.policy.Subjects;
+import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.Limits;
+import dev.pmesh.sql.Scan;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What consent needs of a statement. For a reader that needs it, the rows of members who do not
+ * give it are left out wherever that only takes rows away. For any other, the rows say whose they
+ * are. What neither can attribute has unknown members, and so is blocked.
+ */
+public final class ConsentFilter {
+  /** Looking more keys up would take longer than a statement should, whatever the list's length. */
+  private static final long MOST_KEYS = 1 << 22;
+
+  private final List<Entry> entries;
+  private final Mode mode;
+  private final Plan plan;
+  private final Analysis analysis;
+  private final Parameters parameters;
+  private final Policy policy;
+  private final Screen screen;
+  private final Map<Table, Subjects> known = new HashMap<>();
+
+  /** By scan, those that only their rows can attribute. */
+  private final Map<Integer, Whose> byRows = new TreeMap<>();
+
+  /** Those of them whose members each row of the result can name. */
+  private final Map<Integer, Whose> shown = new TreeMap<>();
+
+  /** The scans that leave out, or point out, the rows which hold {@link Strangers}' data. */
+  private final Map<Integer, Whose> sifted = new TreeMap<>();
+
+  /** Pinned scans, of which the result can only say whether their members have a marked row. */
+  private final Map<Integer, Whose> vouched = new TreeMap<>();
+
+  private final Map<Integer, ScreenedForm.Led> led = new TreeMap<>();
+
+  /** Those of {@link #byRows} that are not just tied to another. */
+  private final List<Scan> leaders = new ArrayList<>();
+
+  public ConsentFilter(Steps steps, Screen screen, Mode mode) throws SQLException {
+    this.plan = steps.plan();
+    this.analysis = plan.analysis();
+    this.entries = steps.entries();
+    this.parameters = steps.values();
+    this.policy = steps.policy();
+    this.screen = screen;
+    this.mode = mode;
+    sort();
+  }
+
+  /** Tells whose rows a statement's readers, and the tables that it writes, are to get. */
+  public static Screen screen(Policy policy, List<Target> readers) {
+    Screen ofAll = policy.consent().screen(readers.stream().map(r -> r.under(policy)).toList());
+    // While nobody would be left out, an observer has nothing to record.
+    return ofAll.admitsAll() ? ofAll : enforced(policy, readers);
+  }
+
+  /** One who only observes loses no row. */
+  public static Screen enforced(Policy policy, List<Target> readers) {
+    return policy
+        .consent()
+        .screen(readers.stream().map(r -> r.under(policy)).filter(to -> !to.observes()).toList());
+  }
+
+  /**
+   * All members as a batch, which anybody's next choice ends. Null unless each of them consents.
+   */
+  private static @Nullable Subjects everybody(Screen screen) {
+    // First, so that a withdrawal in between ends it.
+    Subjects all = screen.isNeeded() ? screen.subjects().asBatch() : null;
+    return screen.admitsAll() ? all : null;
+  }
+
+  /** The same, and null if it writes a table that takes only its rows' own members' data. */
+  public @Nullable Subjects everybody() throws SQLException {
+    Map<Table, Whose> listed = plan.footprint().sources(policy).whose();
+    return plan.written().stream()
+            .anyMatch(
+                it ->
+                    listed.containsKey(it.table())
+                        && enforced(policy, List.of(it.store())).isNeeded())
+        ? null
+        : everybody(screen);
+  }
+
+  /** For a statement that is not filtered. While all consent, a query may read marked rows. */
+  static Attribution unfiltered(Policy policy, Plan plan, List<Entry> entries, Mode mode)
+      throws SQLException {
+    Attribution pinned = Attribution.pinned(policy, plan, entries);
+    Set<Table> listed = plan.footprint().sources(policy).whose().keySet();
+    boolean reads = plan.analysis().kind() == Kind.SELECT && !listed.isEmpty();
+    Subjects all = reads ? everybody(screen(policy, mode.readers())) : null;
+    return all == null ? pinned : pinned.withUnnamed(Maps.toMap(listed, table -> all));
+  }
+
+  /** For a statement of which no scan is among {@link #byRows}. */
+  public Attribution pinned() throws SQLException {
+    return sifted.isEmpty()
+        ? unfiltered(policy, plan, entries, mode)
+        : Attribution.of(plan, Attribution.pinned(policy, plan, entries).known(), spared());
+  }
+
+  /** For a run that leaves no row out, and takes all for those of some members. */
+  public Attribution ofAllRows(Subjects members) throws SQLException {
+    Set<Table> listed = plan.footprint().sources(policy).whose().keySet();
+    Map<Table, Subjects> all = Maps.toMap(listed, table -> members);
+    return Attribution.pinned(policy, plan, entries).withMembers(all).withUnnamed(all);
+  }
+
+  public boolean leavesRowsOut() {
+    return screen.isNeeded() && !(sifted.isEmpty() && byRows.isEmpty());
+  }
+
+  public Map<Integer, Whose> byRows() {
+    return byRows;
+  }
+
+  /** By scan, where marked rows are left out or take their members' rows along. */
+  public Map<Integer, Whose> sieves() {
+    Map<Integer, Whose> sieves = new TreeMap<>(sifted);
+    led.forEach((scan, leader) -> sieves.put(scan, leader.whose()));
+    return sieves;
+  }
+
+  /** How many members each row of the result names. */
+  public int shown() {
+    return shown.size() + vouched.size();
+  }
+
+  /**
+   * A member whom the statement lists, for the scans that can only say whether they have a mark.
+   */
+  public long[] vouchedFor() {
+    return vouched.entrySet().stream()
+        .flatMap(
+            it ->
+                requireNonNull(it.getValue().pinned(analysis.scans().get(it.getKey()), parameters))
+                    .stream())
+        .limit(1)
+        .mapToLong(member -> member)
+        .toArray();
+  }
+
+  /**
+   * The only members whose rows can matter, in order. Null unless it lists them, or spans so few.
+   */
+  public long @Nullable [] keys(long most) {
+    LongStream.Builder all = LongStream.builder();
+    for (Scan scan : leaders) {
+      long[] keys =
+          requireNonNull(byRows.get(scan.index()))
+              .spanned(scan, parameters, Math.min(most, MOST_KEYS) / leaders.size());
+      if (keys == null) {
+        return null;
+      }
+      for (long key : keys) {
+        all.add(key);
+        if (screen.admitsByDefault() && Members.unpadded(key) != key) {
+          all.add(Members.unpadded(key));
+        }
+      }
+    }
+    return all.build().sorted().distinct().toArray();
+  }
+
+  /** The statement as it is to run. If it has {@link #byRows}, it takes one more parameter. */
+  public Plan form() {
+    if (sifted.isEmpty() && byRows.isEmpty()) {
+      return plan;
+    }
+    return plan.in(
+        screen.isNeeded()
+            ? new ScreenedForm(
+                byRows, sifted, led, shown, vouched, byRows.isEmpty() || !screen.admitsByDefault())
+            : new ScreenedForm(Map.of(), Map.of(), led, shown, vouched, true));
+  }
+
+  private void sort() throws SQLException {
+    Footprint.Sources sources = plan.footprint().sources(policy);
+    boolean query = analysis.kind() == Kind.SELECT && plan.width() < Limits.COLUMNS - Limits.INPUTS;
+    boolean copies = analysis.kind() == Kind.CREATE_TABLE_AS || analysis.kind() == Kind.INSERT;
+    Map<Scan, Whose> open = new HashMap<>();
+    for (Scan scan : analysis.scans()) {
+      Whose whose = sources.whose().get(table(scan.index()));
+      if (whose == null) {
+        continue;
+      }
+      List<Long> pinned = whose.pinned(scan, parameters);
+      boolean outermost = scan.place() == Scan.Place.OUTERMOST;
+      boolean sifts =
+          screen.isNeeded()
+              ? (query || copies)
+                  && scan.omissible()
+                  && !scan.target()
+                  && (pinned == null || pinned.size() > 1 || !whose.isProbedAlone(scan))
+              : query
+                  && (outermost || (analysis.oneList() && Inheritance.areFew(plan, pinned)))
+                  && (pinned == null || !whose.isProbedAlone(scan))
+                  && !mode.permittedRowsOnly()
+                  && !mode.streams();
+      if (sifts) {
+        sifted.put(scan.index(), whose);
+      }
+      if (sifts && !screen.isNeeded() && pinned != null) {
+        // That they have no rows tells of them too.
+        known.merge(table(scan.index()), ofPinned(scan, whose), Subjects::join);
+      }
+      if (sifts && (!screen.isNeeded() || pinned == null || pinned.size() > 1)) {
+        byRows.put(scan.index(), whose);
+        if (!screen.isNeeded() && !outermost) {
+          vouched.put(scan.index(), whose);
+        } else if (query && scan.place() != Scan.Place.LOST) {
+          shown.put(scan.index(), whose);
+        }
+        leaders.add(scan);
+      } else {
+        open.put(scan, whose);
+      }
+    }
+    if (screen.isNeeded() && (query || copies)) {
+      open.forEach((scan, whose) -> findLeader(scan, whose, sources));
+    }
+    // Rows that matter only beside those of the same member go with them, even under a negation.
+    for (int before = -1; before != byRows.size(); ) {
+      before = byRows.size();
+      open.forEach(
+          (scan, whose) -> {
+            if (!scan.target()
+                && scan.ties().stream().anyMatch(tie -> isToTheSameMember(tie, whose))) {
+              byRows.put(scan.index(), whose);
+            }
+          });
+    }
+    open.keySet().removeIf(scan -> byRows.containsKey(scan.index()));
+    open.forEach(
+        (scan, whose) -> known.merge(table(scan.index()), ofPinned(scan, whose), Subjects::join));
+  }
+
+  /** A marked row that cannot be left out takes its own member's other rows along, and no more. */
+  private void findLeader(Scan scan, Whose whose, Footprint.Sources sources) {
+    for (Scan.Tie tie : scan.omissible() || scan.target() ? List.<Scan.Tie>of() : scan.ties()) {
+      Scan leader = tie.scan() < 0 ? null : analysis.scans().get(tie.scan());
+      Whose leads = leader == null ? null : sources.whose().get(table(leader.index()));
+      if (leader != null
+          && leads != null
+          && leader.omissible()
+          && !leader.target()
+          && tie.column().equals(whose.column())
+          && tie.leader().equals(leads.column())) {
+        sifted.put(leader.index(), leads);
+        led.put(scan.index(), new ScreenedForm.Led(leader.index(), whose));
+        return;
+      }
+    }
+  }
+
+  /** The scans that give the result no marked row unawares. */
+  private Set<Integer> spared() {
+    return Sets.union(sifted.keySet(), led.keySet());
+  }
+
+  private Subjects ofPinned(Scan scan, Whose whose) {
+    return Whose.subjects(policy, whose.pinned(scan, parameters), Attribution.unnamed(plan, scan));
+  }
+
+  private boolean isToTheSameMember(Scan.Tie tie, Whose own) {
+    Whose leader = byRows.get(tie.scan());
+    return leader != null
+        && tie.column().equals(own.column())
+        && tie.leader().equals(leader.column());
+  }
+
+  private Table table(int scan) {
+    return plan.footprint().inputs().get(scan).table();
+  }
+
+  /** With some members for the scans that only their rows can attribute. */
+  public Attribution with(Subjects ofRows) {
+    Map<Table, Subjects> all = new HashMap<>(known);
+    byRows.keySet().forEach(scan -> all.merge(table(scan), ofRows, Subjects::join));
+    return Attribution.of(plan, all, spared());
+  }
+
+  /** Such a result cannot leave out one who withdraws while it runs, and so ends. */
+  public boolean mayHoldUnnamedMembers() {
+    return analysis.kind() == Kind.SELECT && !byRows.entrySet().stream().allMatch(this::isNamed);
+  }
+
+  public boolean showsGroups() {
+    return shown.keySet().stream()
+        .map(scan -> analysis.scans().get(scan).place())
+        .anyMatch(Scan.Place::isGrouped);
+  }
+
+  private boolean isNamed(Map.Entry<Integer, Whose> scan) {
+    return shown.containsKey(scan.getKey())
+        || analysis.scans().get(scan.getKey()).ties().stream()
+            .anyMatch(
+                tie -> shown.containsKey(tie.scan()) && isToTheSameMember(tie, scan.getValue()));
+  }
+
+  /** Whether the server can do without a long list, as the result shows whom it must leave out. */
+  public boolean mayTryFirst(int maxRows) {
+    return analysis.extensible()
+        && !analysis.locking()
+        && !analysis.mayUse("offset")
+        && !(mode.streams()
+            && (maxRows > 0 || analysis.mayUse("limit") || analysis.mayUse("fetch")));
+  }
+}
