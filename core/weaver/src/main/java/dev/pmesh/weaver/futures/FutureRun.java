@@ -15,9 +15,11 @@ public final class FutureRun {
   private static final ThreadLocal<@Nullable FutureRun> INNERMOST = new ThreadLocal<>();
 
   private final @Nullable FutureRun outer;
+  private final @Nullable Object frame;
   private volatile boolean over;
 
-  private FutureRun(@Nullable FutureRun outer) {
+  private FutureRun(@Nullable FutureRun outer, Object task) {
+    this.frame = TaskFrame.enter(task);
     this.outer = outer;
   }
 
@@ -47,8 +49,8 @@ public final class FutureRun {
 
   static final class Run {
     @Advice.OnMethodEnter(inline = false)
-    static Object enter() {
-      FutureRun run = new FutureRun(INNERMOST.get());
+    static Object enter(@Advice.This Object task) {
+      FutureRun run = new FutureRun(INNERMOST.get(), task);
       INNERMOST.set(run);
       return run;
     }
@@ -58,6 +60,7 @@ public final class FutureRun {
       FutureRun run = (FutureRun) entered;
       run.over = true;
       INNERMOST.set(run.outer);
+      TaskFrame.exit(run.frame);
     }
   }
 }

@@ -62,6 +62,7 @@ public final class Futures implements Weaving {
     weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
     weaver.advise(
         FORK_JOIN, namedOneOf("setDone", "trySetThrown", "trySetCancelled"), Finish.class);
+    weaver.advise(FORK_JOIN, namedOneOf("invoke", "quietlyInvoke"), TaskFrame.class);
     weaver.advise(FORK_JOIN, named("invoke"), Take.class);
     weaver.advise(FORK_JOIN, named("getException"), TakeIfFutureDone.class);
     weaver.advise(FORK_JOIN, namedOneOf("adapt", "adaptInterruptible"), Adapt.class);

@@ -25,6 +25,10 @@ final class Arguments {
 
   /** The position of the argument that the method writes to, or -1. */
   static int written(String owner, String name, boolean isStatic, Type[] types) {
+    int copied = Segments.targetOfCopy(owner, name, types);
+    if (copied >= 0) {
+      return copied;
+    }
     if (name.equals("arraycopy")
         || (types.length == 4 && (name.equals("getChars") || name.equals("getBytes")))) {
       return 2;
@@ -62,6 +66,7 @@ final class Arguments {
                 && (Effects.STORES.matcher(name).matches()
                     || CHANGES_ITS_FIRST.matcher(name).matches())
             : owner.startsWith("java/")
+                && !Role.RAW.lists(owner)
                 && FILLS_ITS_FIRST.matcher(name).matches()
                 && FILLED.matcher(types[0].getInternalName()).matches();
     return first ? 0 : -1;

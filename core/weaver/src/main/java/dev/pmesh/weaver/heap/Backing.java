@@ -59,11 +59,14 @@ final class Backing {
   private static final Set<String> UNTYPED_LINKS =
       Set.of("java.util.Arrays$ArrayList.a", "java.nio.DirectByteBuffer.att");
 
-  /** What Netty's buffers may have been wrapped around. */
+  /** What Netty's buffers and the JDK's {@link Segments} may have been wrapped around. */
   private static final Set<String> WRAPPED =
       Set.of(
           "io.netty.buffer.UnpooledHeapByteBuf.array",
-          "io.netty.buffer.UnpooledDirectByteBuf.buffer");
+          "io.netty.buffer.UnpooledDirectByteBuf.buffer",
+          "jdk.internal.foreign.AbstractMemorySegmentImpl.scope",
+          "jdk.internal.foreign.GlobalSession$HeapSession.ref",
+          "jdk.internal.foreign.SlicingAllocator.segment");
 
   /**
    * The fields by which a DOM's node leads to its document, a slice to Netty's buffer, and a nested

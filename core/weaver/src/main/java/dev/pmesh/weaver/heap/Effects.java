@@ -14,7 +14,7 @@ final class Effects {
       Pattern.compile(
           "(add|put|set|lazySet|remove|poll|pop|push|offer|append|insert|replace|compute|merge|retain"
               + "|clear|getAnd|compareAnd|weakCompareAnd|increment|decrement|update|accumulate|register"
-              + "|write|print|printf|println|delete|store|forcePut|\\w+ThenReset|with(?=Array|Object))([A-Z].*)?");
+              + "|write|print|printf|println|delete|store|forcePut|allocateFrom|\\w+ThenReset|with(?=Array|Object))([A-Z].*)?");
 
   /** A library's static method of such a name gives what it keeps for the present request. */
   static final Pattern GIVES_A_CONTEXT = Pattern.compile("current(Context)?");
@@ -129,6 +129,9 @@ final class Effects {
     if (ConcurrentMap.class.isAssignableFrom(base) && base.getClassLoader() != null) {
       return CacheUse.effectOf(call, receiver);
     }
+    if (Segments.givesABuffer(call)) {
+      return new Segments.AsBuffer(backing.reading);
+    }
     boolean keyed =
         call.descriptor().startsWith("(L")
             && (Map.class.isAssignableFrom(receiver)
@@ -136,7 +139,10 @@ final class Effects {
                 : Set.class.isAssignableFrom(receiver) && call.isNamed(BY_MEMBER));
     Access.Write write = writeOf(call);
     if (write != Access.Write.NEVER || keyed || call.storesItsFunctionsResult()) {
-      return new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
+      Access access = new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
+      return write == Access.Write.IF_FLUENT || call.isNamed(STORES)
+          ? Parts.storing(access, base)
+          : access;
     }
     if (Map.class.isAssignableFrom(receiver) && call.isNamed(COUNTS)) {
       return backing.counting;

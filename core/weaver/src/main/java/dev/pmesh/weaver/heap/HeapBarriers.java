@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Treatment;
 import dev.pmesh.weaver.marks.MarkTable;
 import dev.pmesh.weaver.runtime.LoadedConstants;
@@ -44,8 +45,14 @@ public final class HeapBarriers implements Weaving {
   @Override
   public void install(Instrumentation instrumentation) throws ReflectiveOperationException {
     weave(instrumentation);
+    JdkNeeds.requireAll();
     Memory.LINKED.start();
     MarkTable.searchOnlyIf(Memory.LINKED::isHashed);
+  }
+
+  /** The label of what scopes have returned to this thread, where no variable keeps it. */
+  public static Label ofUntrackedResults() {
+    return Variables.untracked();
   }
 
   /** Has code in no zone take its exemptions from this enforcer's policy. */
@@ -79,6 +86,7 @@ public final class HeapBarriers implements Weaving {
 
   /** Loading a class uses the JDK's containers, so what their barriers run is loaded first. */
   private static void rehearse() {
+    JdkNeeds.lost("none");
     Object holder = new Object();
     Cells.of(holder);
     Actor.pass(Stamps.ofAll(holder));
@@ -110,6 +118,7 @@ public final class HeapBarriers implements Weaving {
   }
 
   private static void leftUnwoven(String className, Throwable cause, boolean mayRun) {
+    JdkNeeds.lost(className);
     boolean blinds = mayRun && Treatment.of(className) == Treatment.WOVEN;
     if (blinds) {
       Custody.noteUnwoven(className);

@@ -15,6 +15,7 @@ import com.google.common.base.Splitter;
 import dev.pmesh.weaver.runtime.PerClass;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -187,7 +188,9 @@ final class JdkWeaver {
 
   static byte[] weave(byte[] file) {
     ClassNode type = Code.parse(file, ClassReader.EXPAND_FRAMES);
+    Set<String> changed = new HashSet<>();
     for (MethodNode method : type.methods) {
+      int size = method.instructions.size();
       if (HAS_ENTRIES.matcher(type.name).matches()) {
         weaveEntries(method);
       }
@@ -204,7 +207,11 @@ final class JdkWeaver {
           weaveContainer(type.name, method);
         }
       }
+      if (method.instructions.size() > size) {
+        changed.add(method.name);
+      }
     }
+    JdkNeeds.found(type.name, changed);
     return Code.write(type);
   }
 

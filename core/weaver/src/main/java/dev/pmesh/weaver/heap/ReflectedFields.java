@@ -94,8 +94,8 @@ final class ReflectedFields {
     @Override
     public @Nullable Effect before(Object handle, @Nullable Object holder, @Nullable Object value) {
       if (writes && holder != null && !(value instanceof Sealed)) {
-        if (holder.getClass().isArray()) {
-          Stamps.write(holder, call);
+        if (hasContents(holder)) {
+          Backing.writeThrough(holder, call);
         }
         for (Class<?> type = holder.getClass(); type != null; type = type.getSuperclass()) {
           SITES.get(type).values().forEach(site -> Stamps.writeField(holder, site));
@@ -106,9 +106,16 @@ final class ReflectedFields {
 
     @Override
     public void after(Object handle, @Nullable Object holder, @Nullable Object result) {
-      if (holder != null) {
+      if (holder != null && hasContents(holder)) {
+        Backing.readThrough(holder);
+      } else if (holder != null) {
         Actor.take(Stamps.ofAll(holder));
       }
+    }
+
+    /** An array, or a buffer or segment that a handle gives a view of. */
+    private static boolean hasContents(Object holder) {
+      return holder.getClass().isArray() || holder.getClass().getClassLoader() == null;
     }
   }
 }

@@ -44,7 +44,8 @@ enum Role {
       "java.sql.(Date|Time|Timestamp)",
       "javax.sql.rowset.serial.\\w+",
       "java.util.logging.LogRecord",
-      "java.lang.foreign.MemorySegment",
+      "java.lang.foreign.(MemorySegment|SegmentAllocator)",
+      "jdk.internal.foreign.MemorySessionImpl",
       "org.slf4j.Marker"),
   /** Plumbing that keeps all that is written to it, until its pool hands it out again. */
   BUFFER(
@@ -67,6 +68,7 @@ enum Role {
       // These have advice of their own, or hold no data.
       "java.util.concurrent.(Executor|Future|CompletionStage|BlockingQueue|ConcurrentLinked(Queue|Deque).*)",
       "java.util.Random",
+      "java.lang.foreign.Arena",
       "java.lang.(ClassLoader|Enum)"),
 
   /** It answers with its request's data, which no barrier sees. */

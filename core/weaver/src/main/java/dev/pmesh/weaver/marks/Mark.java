@@ -8,6 +8,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Futures;
+import dev.pmesh.weaver.heap.HeapBarriers;
 import dev.pmesh.weaver.pools.Ticket;
 import dev.pmesh.weaver.runtime.Call;
 import java.util.ArrayDeque;
@@ -80,6 +81,9 @@ public final class Mark {
   /** This thread is about to give the holder its value. */
   public static void give(Object holder) {
     Label label = Custody.ofResults();
+    if (Custody.peekZone() == null) {
+      label = label.join(HeapBarriers.ofUntrackedResults());
+    }
     if (!Label.PUBLIC.covers(label)) {
       of(holder).join(label);
     }

@@ -61,12 +61,19 @@ public final class Installer {
 
   private static void install(Instrumentation instrumentation)
       throws ReflectiveOperationException, IOException, UnmodifiableClassException {
+    Jdk.requireKnown(Runtime.version());
     List<Weaving> parts =
         ServiceLoader.load(Weaving.class, Weaving.class.getClassLoader()).stream()
             .map(ServiceLoader.Provider::get)
             .toList();
     Weaver weaver = new Weaver();
     parts.forEach(part -> part.declare(weaver));
+    Set<String> required = new HashSet<>();
+    for (Weaver.Rule rule : weaver.rules()) {
+      if (rule.required() && required.add(rule.className())) {
+        Jdk.requireClass(rule.className());
+      }
+    }
     weaver.opened().forEach(name -> Linker.open(instrumentation, name));
     Transformer transformer = new Transformer(weaver, new Linker(instrumentation));
     rehearse();
@@ -95,6 +102,7 @@ public final class Installer {
     Class<?> unused = Call.GIVE.to(holder);
     Call.ended(new Throwable());
     Mark.of(holder).join(Custody.peek().label());
+    Mark.give(holder);
     Mark.take(holder, "nothing");
     boolean unusedAnswer = Callers.isApplicationCalling(holder);
   }

@@ -6,17 +6,17 @@ import java.util.function.Supplier;
 
 /** For tests of places that one request writes and another reads. */
 @SuppressWarnings({"CheckReturnValue", "ReturnValueIgnored"})
-abstract class PlacesFixture extends MeshFixture {
-  interface Write<T> {
+public abstract class PlacesFixture extends MeshFixture {
+  public interface Write<T> {
     void to(T place, String value) throws Exception;
   }
 
-  interface Read<T> {
+  public interface Read<T> {
     Object from(T place) throws Exception;
   }
 
   /** A labelled read leaves no label, and a labelled write leaves one on that object alone. */
-  <T> void assertCarries(Supplier<T> make, Write<T> write, Read<T> read) throws Exception {
+  public <T> void assertCarries(Supplier<T> make, Write<T> write, Read<T> read) throws Exception {
     T shared = make.get();
     T other = make.get();
     request(() -> List.of(readReligion(), String.valueOf(read.from(shared))));

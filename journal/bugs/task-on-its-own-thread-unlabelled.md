@@ -1,0 +1,14 @@
+# task-on-its-own-thread-unlabelled
+
+**Found by** an independent tester (a model), on JDK 25. A task on a thread-per-task executor entered a zone, read a faith and returned it. Its future had no label. Nor had what `StructuredTaskScope.join` returned from a fork in a sub-zone.
+
+**Cause.** The zones that a task has left are remembered by the scope around the task, and only a pool's ticket opened one. A subtask is no `Future`, so it had no advice at all.
+
+**Fix.** Each run of a future's task opens a scope if its thread has none (`TaskFrame`). Subtasks, joiners and the holder behind `invokeAny` are marked as futures are (`OwnThreads`). A scope whose joiner only waits for all tells its owner nothing.
+
+**Not chosen.** To give a future all that its thread has ever held needs no scope, but a thread that runs two tasks would pass the first one's label to the second.
+
+**Second inputs.** A plain thread that completed a future itself, with what a scope had returned through an interface, leaked as well. Such a future now has the label that a store into the heap would have.
+The first test of that kept failing, and the fix was suspected. The test's own fixture had no barriers.
+
+**Test.** `OwnThreadsTest`.
