@@ -11,7 +11,17 @@
 **Another program's file** with such an ending stayed public at first, as its place's label would have raised every request that loads a plugin's class.
 Now it is public only once a class loader has read it, which one look at the stack tells for each open file. Jars that are open as the enforcer starts count too: an independent tester (a model) found a public request blocked by a resource in one that only a manifest named (manifest-jar-blocks-public). Code that scans a plugin's `.class` files in a listed place gains that place's label.
 
-**Still open.** A log is written even if its file takes no attributes, as when root owns the service's standard output. Another process reads it as public, unless its place is listed. To refuse it would silence each such service's labelled lines,
-and a file that takes no attributes has nowhere else to keep a label that follows its renames.
+**Logs** were at first written even if their file took no attributes, as when root owns the service's standard output. Another process read them as public.
 
-**Test.** `StampsTest`. `files.OpenBugsTest` has the log as an expected failure.
+| Option | Verdict |
+| --- | --- |
+| Every file with no stamp is unknown | Settings, secrets and templates would label every request |
+| So is every file on a system with no attributes | Containers get their secrets on tmpfs. It also misses a file that root owns |
+| So is every file that is named as a log | Write-ahead logs and other programs' output, on ordinary disks, would be labelled too |
+| Withhold each labelled line from such a file | It silences every service whose output root has opened |
+| **One test that writers and readers share** | Chosen |
+
+A file is taken for a log if it is under `/var/log`, or is named as one on a system with no attributes. With no stamp, it has the label of all that any service's log may hold. A labelled line goes without a stamp only to such a file or a listed one, and is otherwise a notice that names the cure.
+So no other file has a service's data without a stamp, and reading it as public is right.
+
+**Test.** `StampsTest` and `UnstampedLogsTest`.

@@ -7,6 +7,13 @@ import java.util.List;
 public enum Family {
   /** Plumbing whose objects cannot change, only pass data on, or have advice of their own. */
   KEEP_NOTHING,
+
+  /** Clients that read a reply on their caller's thread, and may keep it for another caller. */
+  BLOCKING_CLIENTS,
+
+  /** Their caches that are known to keep no reply in memory. */
+  CACHE_NO_REPLY,
+
   /** The mesh's libraries. */
   MESH,
 

@@ -24,6 +24,9 @@ public enum Treatment {
    */
   private static final String ALSO_WOVEN = "META-INF/pmesh/woven.txt";
 
+  /** Jedis has its client-side cache in {@code csc}. */
+  private static final Pattern A_CACHE = Pattern.compile("[cC]ach(e|ing)|\\.csc\\.");
+
   private static final Pattern ASKED_FOR = askedFor();
   private static final NavigableMap<String, Treatment> BY_PREFIX = listed();
 
@@ -42,7 +45,18 @@ public enum Treatment {
   public static Treatment of(String className) {
     String name = className.replace('/', '.');
     Treatment listed = name.startsWith("[") ? OPAQUE : byPrefix(name);
-    return listed == WOVEN || isOwn(name) || ASKED_FOR.matcher(name).matches() ? WOVEN : listed;
+    return listed == WOVEN
+            || isOwn(name)
+            || mayKeepReplies(name)
+            || ASKED_FOR.matcher(name).matches()
+        ? WOVEN
+        : listed;
+  }
+
+  private static boolean mayKeepReplies(String name) {
+    return Family.BLOCKING_CLIENTS.has(name)
+        && A_CACHE.matcher(name).find()
+        && !Family.CACHE_NO_REPLY.has(name);
   }
 
   /** For a class that is defined. It is a proxy only if it is named as one and has no file. */

@@ -154,6 +154,7 @@ public final class Contents {
 
   private static Label stored(String path) throws IOException {
     return foreign(path)
+        .join(Undeclared.ofPath(path))
         .join(Objects.requireNonNullElse(StoredLabel.of(path).find(), Label.PUBLIC));
   }
 
@@ -181,6 +182,7 @@ public final class Contents {
 
   /** A file is judged by its place, so that goes into its stamp before it has another place. */
   static void stampForNewName(String source, String target) throws IOException {
+    Undeclared.keepKnown(source, target);
     if (Places.now() == null) {
       return;
     }

@@ -127,6 +127,9 @@ public final class FileWeaving implements Weaving {
         OpenFile.behind(descriptor, path).wasRead(descriptor);
       }
       Label stamp = StoredLabel.findAgain(descriptor);
+      if (Pass.current() == null) {
+        Contents.gain(Undeclared.ofOpenFile(descriptor, path, stamp != null));
+      }
       if (Places.now() != null && Pass.current() == null) {
         OpenFile file = OpenFile.behind(descriptor, path);
         stamp = (stamp == null ? file.foreign(descriptor) : stamp).join(file.ofPlace(descriptor));
@@ -238,7 +241,15 @@ public final class FileWeaving implements Weaving {
       HandOver passed = pass == null ? null : pass.handOver();
       Zone zone = pass == null ? Backlog.writer(out, Exits.writer()) : null;
       if (pass != null) {
-        stampLog(pass, descriptor, path);
+        try {
+          stampLog(pass, descriptor, path);
+        } catch (UnmarkedLog refused) {
+          if (passed == null) {
+            throw refused;
+          }
+          StandardStreams.notice(out, StandardStreams.withheldFor(refused));
+          return true;
+        }
       } else if (zone == null && StandardStreams.include(descriptor)) {
         Logs.countPublic();
       } else if (zone == null) {

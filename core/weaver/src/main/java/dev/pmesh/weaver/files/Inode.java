@@ -66,6 +66,25 @@ final class Inode {
         : own.version(Libc.statx(AT_FDCWD, StoredLabel.bytesOf(path), 0, BASICS, own.address));
   }
 
+  /** A regular file's first bytes, with its position left alone. Null for any other file. */
+  static byte @Nullable [] head(FileDescriptor open, int most) {
+    Inode own = StoredLabel.isAvailable() && Libc.FOUND ? OWN.get() : null;
+    int file = Internals.number(open);
+    if (own == null
+        || Libc.statx(file, own.address + BYTES, AT_EMPTY_PATH, BASICS, own.address) != 0
+        || (own.answer.getShort(MODE) & TYPE) != REGULAR) {
+      return null;
+    }
+    // The files under /proc have no size, and to read one may use it up.
+    long count = own.answer.getLong(SIZE) == 0 ? 0 : Libc.pread(file, own.address, most, 0);
+    if (count < 0) {
+      return null;
+    }
+    byte[] head = new byte[(int) count];
+    own.answer.get(0, head);
+    return head;
+  }
+
   private byte @Nullable [] version(int result) {
     if (result != 0) {
       return null;
@@ -122,6 +141,8 @@ final class Inode {
     }
 
     static native int statx(int file, long path, int flags, int wanted, long answer);
+
+    static native long pread(int file, long into, long count, long offset);
 
     static native int flock(int file, int operation);
 

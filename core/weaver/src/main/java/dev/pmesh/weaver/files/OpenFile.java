@@ -205,14 +205,25 @@ final class OpenFile {
     String file = Contents.pathTo(descriptor);
     if (StoredLabel.of(descriptor).addAsWriter(file, label, sink)) {
       stored = stored.join(label);
-    } else if (!Exits.isPublic(written) && !Contents.LOG.equals(sink) && isKept(descriptor)) {
-      throw StoredLabel.noAttributes(keyNow(descriptor));
-    } else if (nameless) {
-      stored = stored.join(label);
     } else {
-      note(keyNow(descriptor), label, sink);
+      if (!Exits.isPublic(written) && isKept(descriptor)) {
+        requireNoStampNeeded(descriptor, sink);
+      }
+      if (nameless) {
+        stored = stored.join(label);
+      } else {
+        note(keyNow(descriptor), label, sink);
+      }
     }
     stamped = true;
+  }
+
+  private void requireNoStampNeeded(FileDescriptor descriptor, @Nullable String sink)
+      throws IOException {
+    if (!Contents.LOG.equals(sink)) {
+      throw StoredLabel.noAttributes(keyNow(descriptor));
+    }
+    Undeclared.requireKnownAsALog(keyNow(descriptor), StoredLabel.of(descriptor));
   }
 
   /** Whether it is a regular file that has a name, by which another process could read it. */

@@ -68,6 +68,7 @@ public final class Places {
   /** Loading a class reads a file, so the advice on reads must have its classes beforehand. */
   public static void prepare(Gate gate) {
     CodeFiles.noteTheOpenOnes();
+    Undeclared.prepare();
     Places places = new Places(gate.lastPolicy());
     Label unused = Objects.requireNonNullElse(places.labelOf("/", "/"), places.ofAnyFile("/", "/"));
   }

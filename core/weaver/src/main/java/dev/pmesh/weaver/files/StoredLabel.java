@@ -41,6 +41,7 @@ public final class StoredLabel {
   private static final int HASH_DIGITS = 32;
 
   private static final int NO_ATTRIBUTE = 61;
+  private static final int NOT_SUPPORTED = 95;
   private static final int TOO_LONG = 34;
 
   /** EPERM, ENOENT, EBADF, EACCES, ENOTDIR, ENAMETOOLONG, ELOOP and EOPNOTSUPP. */
@@ -152,6 +153,11 @@ public final class StoredLabel {
     } catch (IOException unnoted) {
       // The file then counts as another program's.
     }
+  }
+
+  /** Whether the file's system has no attributes for users. */
+  boolean isUnsupported() {
+    return !available || (get(SINK, null, 0) < 0 && Native.getLastError() == NOT_SUPPORTED);
   }
 
   /** The name that an adapter has given the file. */

@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Profile;
+import dev.pmesh.weaver.marks.Mark;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,7 @@ final class TaskFrame {
   /** Null if the thread is in a zone or a task already, or the task holds no request's data. */
   @Advice.OnMethodEnter(inline = false)
   static @Nullable Object enter(@Advice.This Object task) {
-    return Custody.peekZone() != null
-            || Custody.gain(Label.PUBLIC, Futures.ORIGIN)
-            || Profile.authorOfTask(task) == Author.PLUMBING
+    return !Mark.isOutsideAnyTask() || Profile.authorOfTask(task) == Author.PLUMBING
         ? null
         : Custody.peek().resume(Tenure.CALLBACK);
   }

@@ -1,7 +1,10 @@
 package dev.pmesh.weaver.heap;
 
 import dev.pmesh.enforcer.Custody;
+import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Pattern;
@@ -20,7 +23,7 @@ final class Effects {
   static final Pattern GIVES_A_CONTEXT = Pattern.compile("current(Context)?");
 
   /** These store nothing, also if they return nothing. */
-  private static final Pattern PASSES_ON =
+  static final Pattern PASSES_ON =
       Pattern.compile(
           "(get|is|has|contains|peek|find|to|as|forEach|indexOf|equals|hashCode|size|length|charAt|sum"
               + "|\\w+Value|next|tryAdvance|\\w*[iI]terator|stream|keySet|values|entrySet|wait|notify|close|flush"
@@ -34,6 +37,7 @@ final class Effects {
               + "|(get|set|clear)Property");
 
   private static final Pattern BY_MEMBER = Pattern.compile("add|contains|remove");
+  private static final Pattern POLLS = Pattern.compile("poll(First|Last)?");
   private static final Pattern COUNTS = Pattern.compile("size|isEmpty");
   private static final Pattern EMPTIES = Pattern.compile("clear|setLength|reset|delete");
   private static final Pattern WRITES_ELSEWHERE = Pattern.compile("writeTo|appendTo");
@@ -140,6 +144,11 @@ final class Effects {
     Access.Write write = writeOf(call);
     if (write != Access.Write.NEVER || keyed || call.storesItsFunctionsResult()) {
       Access access = new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
+      if (call.isNamed(POLLS) && (receiver == LinkedList.class || receiver == ArrayDeque.class)) {
+        // To poll an empty queue changes nothing, and no other thread may be filling these.
+        return (queue, first, last) ->
+            (((Queue<?>) queue).isEmpty() ? backing.reading : access).before(queue, first, last);
+      }
       return write == Access.Write.IF_FLUENT || call.isNamed(STORES)
           ? Parts.storing(access, base)
           : access;

@@ -21,7 +21,6 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class Keeping {
   private static final Pattern OF_JDK = Pattern.compile("(javax?|jdk|sun|com.sun)[./].*");
   private static final Pattern SETS = Pattern.compile("set[A-Z].*");
-  private static final Pattern GETS = Pattern.compile("get[A-Z].*|toString");
   private static final Pattern FILLS =
       Pattern.compile("(write|append|print|set|add)(ln|f|[A-Z].*)?");
   private static final Pattern COUNTS = Pattern.compile("availablePermits|drainPermits|toString");
@@ -33,6 +32,10 @@ final class Keeping {
       Pattern.compile(
           ".*(\\[|Ljava/(lang/(String|Object|CharSequence)|util/(Map|List|Set|Collection)"
               + "|nio/ByteBuffer);).*\\).*");
+
+  /** How a holder of any type takes its value. */
+  private static final Pattern TAKES_ANYTHING =
+      Pattern.compile(".*(?<!\\[)Ljava/(lang/Object|util/function/Supplier);.*\\).*");
 
   private Keeping() {}
 
@@ -50,7 +53,9 @@ final class Keeping {
   static boolean mayConcern(MethodInsnNode call) {
     return mayBeStamped(call.owner)
         || (mayKeep(call.owner)
-            && (SETS.matcher(call.name).matches() || GETS.matcher(call.name).matches()));
+            && (!call.desc.endsWith("V")
+                || TAKES_DATA.matcher(call.desc).matches()
+                || TAKES_ANYTHING.matcher(call.desc).matches()));
   }
 
   /** Null if the call neither stores nor reads. */
@@ -84,11 +89,35 @@ final class Keeping {
       return call.isNamed(FILLS) ? writing(call) : backing.reading;
     }
     // What can be closed is a connection or a stream, and passes on all but its settings.
-    Pattern stores = ofJdk || AutoCloseable.class.isAssignableFrom(type) ? SETS : Effects.STORES;
-    if (call.isNamed(stores) && TAKES_DATA.matcher(call.descriptor()).matches()) {
+    boolean passesOn = AutoCloseable.class.isAssignableFrom(type);
+    if (call.isNamed(passesOn ? SETS : Effects.STORES)
+        && TAKES_DATA.matcher(call.descriptor()).matches()) {
       return stamping(call, call.isUsed() ? backing.reading : null);
     }
-    return !ofJdk || call.isNamed(GETS) ? backing.reading : null;
+    if (ofJdk
+        && !passesOn
+        && !call.isNamed(Effects.PASSES_ON)
+        && TAKES_ANYTHING.matcher(call.descriptor()).matches()) {
+      return new Unknown(call, backing.reading);
+    }
+    return backing.reading;
+  }
+
+  /** A call that no rule knows may store, also what a function works out meanwhile, and read. */
+  private record Unknown(Call call, Effect reading) implements Effect {
+    @Override
+    public Effect before(Object holder, @Nullable Object first, @Nullable Object last) {
+      Stamps.write(holder, call);
+      return this;
+    }
+
+    @Override
+    public void after(Object holder, @Nullable Object first, @Nullable Object result) {
+      Stamps.write(holder, call);
+      if (call.isUsed()) {
+        reading.after(holder, first, result);
+      }
+    }
   }
 
   /** A thread that has left its zones only tells that it is over, as its end would. */

@@ -42,7 +42,6 @@ enum Role {
       "java.(lang|net|time|util).(?!Thread)[\\w./$]*Builder",
       "java.net.DatagramPacket",
       "java.sql.(Date|Time|Timestamp)",
-      "javax.sql.rowset.serial.\\w+",
       "java.util.logging.LogRecord",
       "java.lang.foreign.(MemorySegment|SegmentAllocator)",
       "jdk.internal.foreign.MemorySessionImpl",

@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.weaver.files.LocalExit;
+import dev.pmesh.weaver.files.UnmarkedLog;
 import dev.pmesh.weaver.runtime.Internals;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -31,21 +32,27 @@ public final class StandardStreams {
   }
 
   public static void write(FileOutputStream out, ByteBuffer bytes, Zone zone) throws IOException {
-    FlowException denied;
+    String notice;
     try (HandOver handOver = Exits.rest(zone, Logs.sink(zone))) {
       LocalExit.willPrint(out.getFD(), handOver.label());
       if (StreamWrites.write(out, bytes, handOver)) {
         return;
       }
-      denied = Exits.outcome(handOver.obstacle());
-    } catch (FlowException e) {
-      denied = e;
+      throw Exits.outcome(handOver.obstacle());
+    } catch (FlowException denied) {
+      notice = Withheld.MESSAGE + Logs.why(zone, denied);
+    } catch (UnmarkedLog refused) {
+      notice = withheldFor(refused);
     }
     Object writer = Zone.find().isPresent() ? zone : zone.label();
     if (!writer.equals(TOLD.get())) {
-      notice(out, Withheld.MESSAGE + Logs.why(zone, denied));
+      notice(out, notice);
     }
     TOLD.set(bytes.hasRemaining() && bytes.get(bytes.limit() - 1) != '\n' ? writer : null);
+  }
+
+  public static String withheldFor(UnmarkedLog refused) {
+    return Withheld.MESSAGE + " [" + refused.getMessage() + "]";
   }
 
   public static void notice(FileOutputStream out, String text) throws IOException {

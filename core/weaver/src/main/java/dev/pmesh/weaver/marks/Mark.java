@@ -81,12 +81,17 @@ public final class Mark {
   /** This thread is about to give the holder its value. */
   public static void give(Object holder) {
     Label label = Custody.ofResults();
-    if (Custody.peekZone() == null) {
+    if (isOutsideAnyTask()) {
       label = label.join(HeapBarriers.ofUntrackedResults());
     }
     if (!Label.PUBLIC.covers(label)) {
       of(holder).join(label);
     }
+  }
+
+  /** Whether this thread has neither a zone nor a scope that remembers those it has left. */
+  public static boolean isOutsideAnyTask() {
+    return Custody.peekZone() == null && !Custody.gain(Label.PUBLIC, Futures.ORIGIN);
   }
 
   /** This thread has made a future that has no outcome yet. */

@@ -17,7 +17,6 @@ import com.google.common.net.InetAddresses;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
-import java.io.FileOutputStream;
 import java.net.ServerSocket;
 import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.file.Files;
@@ -77,18 +76,6 @@ class OpenBugsTest {
     Label label = afterAFailedMoveOf(log);
     ExpectedFailure.of(
         "failed-move-labels-target", () -> assertThat(label).isEqualTo(Label.PUBLIC));
-  }
-
-  @Test
-  void aLogInAFileThatTakesNoAttributes() throws Exception {
-    Path log = dir.resolve("service.log");
-    try (var out = new FileOutputStream(log.toFile())) {
-      StampsTest.withoutAttributes(
-          () -> LocalExit.willPrint(out.getFD(), app.mesh.label("religion")));
-    }
-    // All that another process has to go by.
-    Label stored = StoredLabel.of(log.toString()).find();
-    ExpectedFailure.of("file-without-attributes", () -> assertThat(stored).isNotNull());
   }
 
   @Test

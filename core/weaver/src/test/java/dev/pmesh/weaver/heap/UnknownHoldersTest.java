@@ -1,8 +1,10 @@
 package dev.pmesh.weaver.heap;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.Headers;
 import dev.pmesh.weaver.Java25;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,14 +13,22 @@ import java.net.HttpCookie;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.Selector;
 import java.text.DecimalFormat;
 import java.text.MessageFormat;
+import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import javax.management.AttributeList;
 import javax.naming.directory.Attribute;
 import javax.naming.directory.Attributes;
 import javax.naming.directory.BasicAttribute;
 import javax.naming.directory.BasicAttributes;
+import javax.sql.rowset.RowSetProvider;
+import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.springframework.aop.interceptor.ConcurrencyThrottleInterceptor;
@@ -43,6 +53,52 @@ class UnknownHoldersTest extends PlacesFixture {
         () -> ByteBuffer.allocate(4),
         (buffer, value) -> buffer.putInt(0, value.length()),
         buffer -> (int) ints.get(buffer, 0));
+  }
+
+  @Test
+  void aCallOfTheJdksPlumbingThatNoRuleNames() throws Exception {
+    try (Selector selector = Selector.open();
+        var first = DatagramChannel.open();
+        var second = DatagramChannel.open()) {
+      var keys =
+          List.of(
+                  first.configureBlocking(false).register(selector, 0),
+                  second.configureBlocking(false).register(selector, 0))
+              .iterator();
+      assertCarries(keys::next, (key, value) -> key.attach(value), key -> key.attachment());
+    }
+  }
+
+  @Test
+  void collectionsAndSettingsAmongThatPlumbing() throws Exception {
+    assertCarries(Headers::new, (all, value) -> all.add("x", value), all -> all.getFirst("x"));
+    assertCarries(AttributeList::new, (all, value) -> all.add((Object) value), all -> all.size());
+    assertCarries(
+        () -> Failable.call(() -> URI.create("http://localhost/").toURL().openConnection()),
+        (unopened, value) -> unopened.addRequestProperty("x", value),
+        unopened -> unopened.getRequestProperty("x"));
+    assertCarries(
+        () -> Failable.call(() -> RowSetProvider.newFactory().createCachedRowSet()),
+        (rows, value) -> rows.setTableName(value),
+        rows -> rows.getTableName());
+  }
+
+  @Test
+  void whatCannotChangeKeepsNothing() throws Exception {
+    Comparator<String> order = String.CASE_INSENSITIVE_ORDER;
+    URI site = URI.create("http://localhost/");
+    Pattern words = Pattern.compile(" ");
+    Read<String> use =
+        text ->
+            List.of(
+                order.compare(text, "m"),
+                site.resolve(text.replace(' ', '-')),
+                words.split(text),
+                UTF_8.encode(text),
+                Base64.getEncoder().encodeToString(text.getBytes(UTF_8)),
+                Runtime.getRuntime().availableProcessors());
+    request(() -> use.from(readReligion()));
+    assertDoesNotRaise(() -> use.from("a page"));
   }
 
   @Test
