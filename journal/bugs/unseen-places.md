@@ -25,6 +25,7 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | Kafka's caches, Netty's maps, and Vert.x's JSON and shared data | They are listed as a framework's objects (`HoldersTest`) |
 | Netty's buffers, settings, semaphores, and the names of threads and loggers | See [plumbing-holds-data](plumbing-holds-data.md) |
 | A DOM's nodes | Each leads to its document, as a view does |
+| A framework's state that another of its objects hands out | See [part-of-an-object-unlabelled](part-of-an-object-unlabelled.md) |
 | An interned object | Whoever brings it first stamps its key, and whoever is given it reads that |
 | A comparator's failure | A sorted container whose store throws is read. To read at every store would have raised all who only add |
 | A suppressed exception, or a value in the MDC, where exits are not guarded | They are labelled there too |
@@ -34,7 +35,7 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 
 | Place | Why no rule closes it |
 | --- | --- |
-| A framework's own state behind a question or a second view; a tag that it computes; meters through JMX | It takes barriers inside frameworks. Those cost 1.9 times the CPU, and raised 400 of 400 public requests, since frameworks fill their caches in whichever request comes first |
+| A framework's own state behind a question; a tag that it computes; meters through JMX | It takes barriers inside frameworks. Those cost 1.9 times the CPU, and raised 400 of 400 public requests, since frameworks fill their caches in whichever request comes first |
 | A framework's write to an array or collection that it got by iterating or a plain call | To mark every one that woven code returns would give each a weak reference |
 | Its write to a passed array on its own thread, or in a `super()` that throws. A read that races with the call | The comparison comes when the call ends, and the JVM allows no handler around `super()`. To stamp before the call would label every shared array that a framework only reads |
 | A server's pooled objects, such as its responses | A stamp would pass to the object's next user |

@@ -175,9 +175,10 @@ class OpenBugsTest extends MeshFixture {
   void aFrameworksStateThatAnotherObjectHandsOut() throws Exception {
     try (var context = new GenericApplicationContext()) {
       context.refresh();
+      request(() -> context.getBeanFactory().registerSingleton("name", "ann"));
+      assertDoesNotRaise(() -> assertThat(context.getBean("name")).isEqualTo("ann"));
       request(() -> context.getBeanFactory().registerSingleton("faith", readReligion()));
-      boolean raised = raises(() -> assertThat(context.getBean("faith")).isEqualTo(FAITH));
-      ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
+      assertRaises(() -> assertThat(context.getBean("faith")).isEqualTo(FAITH));
     }
   }
 
