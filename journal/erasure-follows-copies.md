@@ -37,6 +37,8 @@ A rank or a count takes no value from other rows, so such a copy is clean once h
 Copies by earlier releases, by operators, and through a client have no record. They do have labels, and data with a category and no entry has unknown members everywhere else in the mesh. So such a table fails an erasure until it is listed.
 A copy with no record and no category is still missed.
 
+A topic cannot be searched at all: its readers skip her records, which they can tell only by an entry. So each topic with no entry fails an erasure if the audit has counted a category going in or out. Counts come some seconds late.
+
 To tell a copy made after her erasure from one made before would need state for each member and copy. So a copy that cannot be searched fails every erasure while it has rows.
 
 A join on the columns of two subqueries is not seen as a tie. Her rows go, and the erasure fails needlessly.

@@ -97,6 +97,7 @@ public final class MembersRows {
       found.problems.add(
           database.name("*") + " was not looked at; name its database with --database or --url");
     }
+    found.problems.addAll(UnlistedTopics.find(control, policy));
     return found;
   }
 }
