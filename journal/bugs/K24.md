@@ -11,7 +11,17 @@ expressions of a table that has rows, as a migration's are remembered. They coun
 
 **Test.** `FilledColumnsTest.aDefaultThatEnrolmentMetCountsUntilTheColumnHasASource`.
 
+## Fix, for copied texts
+
+Enrolment compares the first 1,000 rows of each new table with those of the columns that have more categories. A column of text that shares half of its values with one, and has no source of its own, is refused until it has. `PrefilledColumnsTest` shows it.
+It costs one small query for each table with rows and text. A coincidence costs one line in the policy.
+
+Two stricter rules were weighed. To demand a source for every column would refuse every table under every existing policy, where a table's source speaks for its columns.
+To refuse the columns that `ALTER TABLE` added needs row versions in the catalog, which a dump loses and `SET NOT NULL` changes.
+
 ## Given up: what is gone from the schema
+
+The comparison misses numbers, values that were computed from a faith, rows that lie further on, and a source that is listed after enrolment.
 
 An `UPDATE ... SET x = (SELECT faith ...)`, a program that copies the value, and a member who types the same word into a form all leave the same
 rows and the same catalog. Whatever the guard does for one it does for the others. The only label that is right for all is the join of every source, on every
