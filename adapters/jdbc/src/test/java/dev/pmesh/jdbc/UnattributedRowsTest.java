@@ -73,15 +73,16 @@ class UnattributedRowsTest extends OnDatabase {
   }
 
   @Test
-  void anOpenResultOfSuchRowsEndsAtAWithdrawal() throws SQLException {
+  void anOpenResultOfSuchRowsEndsAtAnErasure() throws SQLException {
     site.write("CREATE TABLE t_0 AS SELECT id, lag(name) OVER (ORDER BY id) v FROM members");
     try (Scope zone = site.enter("ads");
         Statement query = site.connection("ads").createStatement();
         ResultSet rows = query.executeQuery("SELECT v FROM t_0 ORDER BY id")) {
       assertThat(rows.next()).isTrue();
-      site.mesh.withdraw(1, "ads");
+      site.mesh.erase("1");
       assertBlocked(rows::next);
     }
+    assertBlocked(() -> forAds("SELECT v FROM t_0"));
   }
 
   @Test

@@ -52,6 +52,8 @@ record TableCreation(Session session, Plans plans, Plan plan, Entry entry) {
     inputs.countInto(table);
     boolean marks = haveStrangers(table, rows);
     Label label = marks ? checks.marked(read) : read;
+    CapturedWrites.checkNewTable(
+        session, plans.schema().capture(), created.displayName(), table, label);
     String text = StoredLabel.textOfCopy(label);
     return session
         .transaction()

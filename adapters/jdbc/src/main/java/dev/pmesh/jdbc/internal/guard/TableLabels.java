@@ -66,6 +66,7 @@ record TableLabels(Session session, Plans plans, Input whole) {
    * consumer skip its record.
    */
   void raiseHighWater(Label label) throws SQLException {
+    CapturedWrites.check(session, whole, label);
     Gate gate = session.readers().gate();
     Table table = whole.table();
     boolean rises = !table.highWater().covers(label.anonymous());

@@ -8,8 +8,9 @@ import java.util.Optional;
  * What enrolment left in a database.
  *
  * @param code the fingerprint of its own functions, casts and operators
+ * @param decodable whether its server's log can be decoded for logical replication
  */
-public record Installation(String name, String stamp, long code) {
+public record Installation(String name, String stamp, long code, boolean decodable) {
   /**
    * The earliest format of the schema {@code pmesh} whose guards can use this one. It is in format
    * 7, which only adds {@link Copies}.
@@ -102,8 +103,11 @@ public record Installation(String name, String stamp, long code) {
     }
     List<Installation> found =
         access.list(
-            "SELECT name, pmesh.at(NULL), pmesh.code_print() FROM pmesh.installation",
-            row -> new Installation(row.getString(1), row.getString(2), row.getLong(3)));
+            "SELECT name, pmesh.at(NULL), pmesh.code_print(), current_setting('wal_level') = 'logical'"
+                + " FROM pmesh.installation",
+            row ->
+                new Installation(
+                    row.getString(1), row.getString(2), row.getLong(3), row.getBoolean(4)));
     if (found.size() != 1) {
       throw unusable("has had a dump of the schema pmesh loaded over it: run 'pmesh sql enrol'");
     }
@@ -114,7 +118,7 @@ public record Installation(String name, String stamp, long code) {
   }
 
   public Installation at(String laterStamp) {
-    return new Installation(name, laterStamp, code);
+    return new Installation(name, laterStamp, code, decodable);
   }
 
   private static SQLException unusable(String why) {

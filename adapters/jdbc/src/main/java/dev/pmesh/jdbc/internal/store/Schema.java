@@ -42,6 +42,7 @@ public final class Schema {
   private final Qualifier qualifier;
   private final Dependencies dependencies;
   private final Purity purity;
+  private final ChangeCapture capture;
   private final Fingerprints fingerprints;
   private final Function<Naming, List<OwedSearches.Owed>> onRenamed;
   private final Consumer<String> onView;
@@ -65,6 +66,7 @@ public final class Schema {
     this.fingerprints = new Fingerprints(found.code());
     this.qualifier = Qualifier.database(database);
     this.dependencies = new Dependencies(stamp);
+    this.capture = new ChangeCapture(found);
     this.purity = new Purity(dependencies, stamp);
   }
 
@@ -84,6 +86,10 @@ public final class Schema {
 
   public Dependencies dependencies() {
     return dependencies;
+  }
+
+  public ChangeCapture capture() {
+    return capture;
   }
 
   Purity purity() {
@@ -135,7 +141,7 @@ public final class Schema {
     List<Table> found =
         access.list(
             RELATION,
-            row -> new Table(database, qualifier, schema, row.getString("relname"), row),
+            row -> new Table(database, qualifier, capture, schema, row.getString("relname"), row),
             definitions,
             stamp,
             wanted,

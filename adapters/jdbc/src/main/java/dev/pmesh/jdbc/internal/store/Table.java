@@ -49,6 +49,7 @@ public final class Table {
   private final List<Qualifier> databases;
 
   private final List<Fingerprints.Print> prints;
+  private final ChangeCapture capture;
   private final boolean changed;
   private final boolean plain;
   private final @Nullable String openTo;
@@ -79,8 +80,15 @@ public final class Table {
   private final boolean labelIsLast;
 
   /** From a row of {@code relation.sql}. */
-  Table(String enrolledAs, Qualifier database, String schema, String name, ResultSet row)
+  Table(
+      String enrolledAs,
+      Qualifier database,
+      ChangeCapture capture,
+      String schema,
+      String name,
+      ResultSet row)
       throws SQLException {
+    this.capture = capture;
     this.database = database;
     databases =
         Stream.concat(
@@ -244,6 +252,16 @@ public final class Table {
   /** The sink of the clients with no guard that may use it, or null if it is closed. */
   public @Nullable String openTo() {
     return openTo;
+  }
+
+  /** False only if logical replication is known not to stream its changes. It never waits. */
+  public boolean mayBeCaptured() {
+    return !capture.isCurrent() || capture.columns(this).isPresent();
+  }
+
+  /** That of its whole database. */
+  public ChangeCapture capture() {
+    return capture;
   }
 
   /** Names it in the database's own records. */
@@ -426,7 +444,10 @@ public final class Table {
       List<Label> own = sources(policy, column);
       if (own.isEmpty() && relation.definition() == null && !enrolledColumns.contains(column)) {
         throw new SQLException(
-            name() + "." + column + " is new or renamed: list it in the policy's sources",
+            name()
+                + "."
+                + column
+                + " is new or renamed, or came with another source's values: list it in the policy's sources",
             UNCLASSIFIED);
       }
       labels.addAll(own);

@@ -89,8 +89,12 @@ public record Input(
 
   /**
    * False if the table is open, and the policy's sink for its clients does not admit such a row.
+   * Also if its changes may be captured, which takes a check of its own.
    */
   public boolean suitsOpenSink(Policy policy, Label row) {
+    if (table.mayBeCaptured()) {
+      return false;
+    }
     String sink = table.openTo();
     return sink == null
         || Exits.entry(policy, sink).isEmpty()
