@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
+import dev.pmesh.jdbc.internal.guard.check.TableChecks;
 import dev.pmesh.jdbc.internal.guard.plan.Input;
 import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.ChangeCapture;
@@ -64,7 +65,7 @@ final class CapturedWrites {
         .entryFor(sink)
         .filter(it -> it.startsWith(ChangeCapture.SINKS))
         .isPresent()) {
-      gate.check(label, gate.target(sink).asExit(), table, gate.zone().id());
+      new TableChecks(gate, gate.target(sink).asExit()).send(label);
     } else if (!label.equals(Label.PUBLIC) && !label.equals(Label.PUBLIC.apartFromConsent())) {
       throw new SQLException(
           "logical replication streams the changes of %s, and the policy has no sink '%s' for its readers"
