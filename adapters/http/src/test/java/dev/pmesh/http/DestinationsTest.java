@@ -159,6 +159,7 @@ class DestinationsTest extends WebFixture {
 
   @Test
   void atTheEdgeThePublicIsASourceAndASink() throws Exception {
+    listTheHomePage();
     HttpClient browser = HttpClient.newHttpClient();
     URI open = edge(MeshFilter.atEdge(profiles, "legacy"));
     for (int visit = 0; visit < 2; visit++) {

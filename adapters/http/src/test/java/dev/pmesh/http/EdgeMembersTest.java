@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class EdgeMembersTest extends WebFixture {
   @Test
   void aRequestAtTheEdgeIsOfTheOneMemberThatItsHeaderNames() throws Exception {
+    listTheHomePage();
     askConsentToAds("{legacy: X-Member}");
     mesh.withdraw(7, "ads");
     Gate gate = profiles.gate();

@@ -27,6 +27,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Guarded callers whose certificate does not reach the filter, or is trusted no more. */
 class UnknownCallersTest extends WebFixture {
   private final WebServer.Handler faith = (in, out) -> out.getWriter().print(readFaith());
+
+  @BeforeEach
+  void openTheEdge() {
+    listTheHomePage();
+  }
 
   @Test
   void behindAProxyABrowserIsServedAndAGuardedCallerIsNot() throws Exception {

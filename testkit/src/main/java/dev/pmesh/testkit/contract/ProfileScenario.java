@@ -32,7 +32,6 @@ public abstract class ProfileScenario {
         stranger: {kind: sink, purposes: [ads]}
       sources:
         entry: []
-        route:/: []
         legacy: [segment]
         banner: []
       declassifiers:
@@ -45,6 +44,8 @@ public abstract class ProfileScenario {
   protected final Enforcer ads = mesh.enforcer("ads");
   protected final Label religion = mesh.label("religion");
 
+  private String policy = POLICY;
+
   @AfterEach
   final void stopMesh() {
     mesh.close();
@@ -56,13 +57,19 @@ public abstract class ProfileScenario {
     return "pastafarian";
   }
 
+  /** Lets the public reach the path {@code /} of an edge. */
+  protected final void listTheHomePage() {
+    policy = POLICY.replace("sources:\n", "sources:\n  route:/: []\n");
+    mesh.apply(policy.formatted("matchmaking"));
+  }
+
   /** Has ads need consent, with these entries under {@code subjects}. */
   protected final void askConsentToAds(String subjects) {
-    mesh.apply(POLICY.formatted("matchmaking") + "consent: {ads: opt_out}\nsubjects: " + subjects);
+    mesh.apply(policy.formatted("matchmaking") + "consent: {ads: opt_out}\nsubjects: " + subjects);
   }
 
   /** Forbids religion to all but carriers, and returns when that is acknowledged. */
   protected final void forbidReligion() {
-    mesh.apply(POLICY.formatted(""));
+    mesh.apply(policy.formatted(""));
   }
 }
