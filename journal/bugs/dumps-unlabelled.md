@@ -9,7 +9,7 @@
 
 **Not chosen.** To withhold labelled events would keep recordings public. But the JVM's own events quote exceptions, paths and threads' names, and no advice runs for them.
 
-**Cost.** Three system calls at the first read of each open file. A service that has held data no longer dumps its recording at exit, once its enforcer has closed.
+**Cost.** Three system calls at the first read of each open file. To read a file of 2 KB went from 23 to 33 µs of CPU, and one of 8 MB stayed within 6%. A service that has held data no longer dumps its recording at exit, once its enforcer has closed.
 
 **Left.** Nothing can stop the JVM's own writes, so a program with no enforcer can read them. A copy or a move tells a dump by its name, since to open the file would release the process's locks. The copy's readers still tell it by its bytes.
 

@@ -24,4 +24,4 @@ Now it is public only once a class loader has read it, which one look at the sta
 A file is taken for a log if it is under `/var/log`, or is named as one on a system with no attributes. With no stamp, it has the label of all that any service's log may hold. A labelled line goes without a stamp only to such a file or a listed one, and is otherwise a notice that names the cure.
 So no other file has a service's data without a stamp, and reading it as public is right.
 
-**Test.** `StampsTest` and `UnstampedLogsTest`.
+**Test.** `StampsTest` and `UnstampedLogsTest`. It was also run once, with two processes on ramfs.

@@ -6,6 +6,8 @@
 
 **Fix.** Each run of a future's task opens a scope if its thread has none (`TaskFrame`). Subtasks, joiners and the holder behind `invokeAny` are marked as futures are (`OwnThreads`). A scope whose joiner only waits for all tells its owner nothing.
 
+**Cost.** To make, run and read a `FutureTask` on a thread with no scope went from 0.1 to between 0.24 and 0.37 µs of CPU.
+
 **Not chosen.** To give a future all that its thread has ever held needs no scope, but a thread that runs two tasks would pass the first one's label to the second.
 
 **Second inputs.** A plain thread that completed a future itself, with what a scope had returned through an interface, leaked as well. Such a future now has the label that a store into the heap would have.

@@ -51,6 +51,9 @@ final class Keeping {
 
   /** Whether a call that names this type may store or read. */
   static boolean mayConcern(MethodInsnNode call) {
+    if (call.owner.equals("java/lang/Thread")) {
+      return call.name.endsWith("etName");
+    }
     return mayBeStamped(call.owner)
         || (mayKeep(call.owner)
             && (!call.desc.endsWith("V")

@@ -16,6 +16,7 @@ import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -65,10 +66,14 @@ public final class Parts implements Weaving {
     return backing.isContainer() || !mayHaveBarriers(type) ? access : new Store(access, type);
   }
 
+  /**
+   * A matcher's {@code replaceAll} only sounds like a store, and its methods run for each match.
+   */
   private static boolean mayHaveBarriers(Class<?> type) {
     return Treatment.of(type.getName(), type.getClassLoader()) == Treatment.OPAQUE
         && !type.isArray()
         && !type.isHidden()
+        && type != Matcher.class
         && !type.getPackageName().equals("java.lang")
         && !Family.UNDER_THE_AGENT.has(type);
   }
