@@ -38,6 +38,7 @@
     <module>evidence/runner</module>
     <module>evidence/simulation</module>
     <module>evidence/benchmarks</module>
+    <module>examples/adapter</module>
     <module>examples/samples</module>
     <module>examples/spring</module>
     <module>packaging/bom</module>

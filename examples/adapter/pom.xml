@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.pmesh</groupId>
+    <artifactId>pmesh-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>pmesh-example-adapter</artifactId>
+  <description>The manual's adapter. It is compiled and tested with no agent on the class path.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-enforcer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
