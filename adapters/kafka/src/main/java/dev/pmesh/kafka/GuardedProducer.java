@@ -5,10 +5,10 @@ import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.call.Refusals;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.produce.Interceptors;
@@ -49,7 +49,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   private static final AtomicInteger UNNAMED = new AtomicInteger();
 
   final Writer writer;
-  private final Gate gate;
+  private final Boundary boundary;
   private final Serializer<K> keys;
   private final Serializer<V> values;
   private final Interceptors<K, V> interceptors;
@@ -63,7 +63,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
               ProducerConfig.TRANSACTIONAL_ID_CONFIG, "guarded-" + UNNAMED.incrementAndGet());
       settings.putIfAbsent(ProducerConfig.CLIENT_ID_CONFIG, "producer-" + name);
     }
-    this.gate = kafka.gate();
+    this.boundary = kafka.boundary();
     this.keys = keys;
     this.values = values;
     this.interceptors = new Interceptors<>(kafka.clients().producerSettings(settings));
@@ -84,7 +84,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
    */
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
-    Zone zone = Refusals.zoneIn(gate);
+    Zone zone = Refusals.zoneIn(boundary);
     ProducerRecord<K, V> given = interceptors.onSend(record);
     try {
       ProducerRecord<byte[], byte[]> bytes = serialize(given);

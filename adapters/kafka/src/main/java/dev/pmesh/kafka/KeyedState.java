@@ -3,9 +3,10 @@ package dev.pmesh.kafka;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Item;
 import dev.pmesh.kafka.internal.call.Refusals;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.Topic;
@@ -15,7 +16,6 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
-import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +25,6 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.utils.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +38,14 @@ import org.jspecify.annotations.Nullable;
  * with its input's offset. Until then other writers and handlers wait.
  */
 public final class KeyedState<K, V> implements AutoCloseable {
-  private final Gate gate;
+  private final Boundary boundary;
   private final Topic topic;
   private final Serde<K> keys;
   private final Serde<V> values;
   private final Entries entries;
 
   KeyedState(Guard kafka, TopicPartition log, Serde<K> keys, Serde<V> values) {
-    this.gate = kafka.gate();
+    this.boundary = kafka.boundary();
     this.topic = kafka.topic(log.topic());
     this.keys = keys;
     this.values = values;
@@ -55,7 +54,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
 
   /** The key's value. That it has none is knowledge too, and carries the same label. */
   public Optional<V> get(K key) {
-    Zone zone = Refusals.zoneIn(gate);
+    Zone zone = Refusals.zoneIn(boundary);
     Bytes bytes = bytes(key);
     return inView(
         zone,
@@ -63,7 +62,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         view -> {
           Entry entry = view.get(bytes);
           view.wasReadBy(zone, bytes);
-          touch(zone, labelOf(bytes, entry));
+          touch(zone, bytes, entry);
           return Optional.ofNullable(entry.value()).map(this::value);
         });
   }
@@ -75,14 +74,14 @@ public final class KeyedState<K, V> implements AutoCloseable {
    * @throws dev.pmesh.enforcer.RefusedException if the partition has had another writer meanwhile
    */
   public void put(K key, V value) {
-    Zone zone = Refusals.zoneIn(gate);
+    Zone zone = Refusals.zoneIn(boundary);
     byte[] bytes = values.serializer().serialize(topic.name, value);
     write(zone, bytes(key), bytes == null ? null : bytes.clone());
   }
 
   /** Removes a value with a labelled tombstone. */
   public void remove(K key) {
-    write(Refusals.zoneIn(gate), bytes(key), null);
+    write(Refusals.zoneIn(boundary), bytes(key), null);
   }
 
   private void write(Zone zone, Bytes key, byte @Nullable [] value) {
@@ -90,7 +89,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         zone,
         true,
         view -> {
-          touch(zone, labelOf(key, view.get(key)));
+          touch(zone, key, view.get(key));
           view.put(zone, key, value);
           return key;
         });
@@ -114,7 +113,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
    * that. Entries with fewer categories come first, and among those the members who refuse less.
    */
   public void forEach(BiConsumer<K, V> action) {
-    Zone caller = Refusals.zoneIn(gate);
+    Zone caller = Refusals.zoneIn(boundary);
     inView(
         caller,
         true,
@@ -133,12 +132,10 @@ public final class KeyedState<K, V> implements AutoCloseable {
       view.wasReadBy(zone, key);
       try (Scope scope = zone.bind()) {
         // A removal is touched as well, since the caller learns of it by the key's absence.
-        Label label = labelOf(key, entry);
-        boolean erased = isErased(key, label);
-        touch(zone, erased ? label.apartFromConsent() : label);
+        touch(zone, key, entry);
         caller.join(zone.label(), topic.name);
         byte[] value = entry.value();
-        if (value != null && !erased) {
+        if (value != null) {
           action.accept(
               keys.deserializer().deserialize(topic.name, key.get().clone()), value(value));
         }
@@ -153,18 +150,11 @@ public final class KeyedState<K, V> implements AutoCloseable {
     }
   }
 
-  /** Her key has no value whatever it had, so passing it tells nothing of her. */
-  private boolean isErased(Bytes key, Label label) {
-    Topic.Rules rules = topic.under(gate.policy());
-    return rules.hasErasures()
-        && rules.isErased(label, key.get(), new byte[0], new RecordHeaders());
-  }
-
   private record Turn(Bytes key, int categories, long refusals) {}
 
   /** So that a public entry never gains another's label, nor a member an equal's withdrawal. */
   private List<Bytes> lowestFirst(Entries.View view) {
-    Policy policy = gate.policy();
+    Policy policy = boundary.policy();
     List<Screen> purposes =
         policy.rules().consent().names().stream()
             .map(purpose -> policy.consent().screenFor(List.of(purpose)))
@@ -192,19 +182,11 @@ public final class KeyedState<K, V> implements AutoCloseable {
   }
 
   private Label labelOf(Bytes key, Entry entry) {
-    return topic.under(gate.policy()).onRead(entry.label(), key.get(), new RecordHeaders());
+    return topic.store.rules().labelOf(Item.of(key.get(), entry.value()), entry.label());
   }
 
-  private void touch(Zone zone, Label label) {
-    gate.check(label, topic.target, topic.qualified, zone.id());
-    Label both = label.join(zone.label());
-    List<AuditEvent.Entry> parts = new ArrayList<>();
-    if (!gate.allows(gate.policy(), both, gate.self())) {
-      parts.addAll(zone.trail());
-      parts.add(new AuditEvent.Entry(topic.name, label));
-    }
-    gate.check(both, gate.self(), topic.qualified, zone.id(), parts);
-    zone.join(label, topic.name);
+  private void touch(Zone zone, Bytes key, Entry entry) {
+    topic.store.readLabelled(zone, Item.of(key.get(), entry.value()), entry.label()).orThrow();
   }
 
   private Bytes bytes(K key) {

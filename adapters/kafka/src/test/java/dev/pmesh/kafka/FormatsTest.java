@@ -8,6 +8,7 @@ import dev.pmesh.kafka.admin.TopicDecisions;
 import dev.pmesh.kafka.admin.TopicDecisions.Phase;
 import dev.pmesh.kafka.admin.TopicDecisions.Skip;
 import dev.pmesh.kafka.internal.label.LabelHeader;
+import dev.pmesh.kafka.internal.label.RecordItem;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
@@ -51,20 +52,19 @@ class FormatsTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   private Topic topic(String name) {
-    return new Topic(name, mesh.enforcer("ads").gate());
+    return new Topic(name, mesh.enforcer("ads").boundary());
   }
 
   private Label read(Topic topic, byte[] header, byte[] key, byte[] value, Header... others) {
     ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(topic.name, 0, 0, key, value);
     List.of(others).forEach(record.headers()::add);
     record.headers().add("pm", header);
-    return LabelHeader.take(record, topic, mesh.enforcer("ads").gate(), mesh.policy());
+    return LabelHeader.take(new RecordItem.Read(record), topic);
   }
 
   private byte[] write(Label label, byte[] key, byte[] value, Header... others) {
     Headers headers = new RecordHeaders(others);
-    LabelHeader.add(headers, key, value, topic, label, mesh.policy());
-    return headers.lastHeader("pm").value();
+    return topic.store.sealUnchecked(label, RecordItem.of(key, value, headers));
   }
 
   @Test

@@ -10,7 +10,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
-import dev.pmesh.kafka.internal.label.Topic;
+import dev.pmesh.policy.Destination;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -166,7 +166,7 @@ class ProducerTest extends KafkaScenario {
     emit(new ProducerRecord<>(faiths, "ann", "none"));
     assertThatThrownBy(() -> emit(new ProducerRecord<>(faiths, "ann", "Oslo"), "city"))
         .isInstanceOf(BlockedException.class);
-    assertThat(auditedRules()).containsExactly(Topic.COMPACTED_RULE);
+    assertThat(auditedRules()).containsExactly(Destination.COMPACTED_RULE);
     assertThat(mesh.audit().get(0).label()).isEqualTo(mesh.label("city"));
     expect(watch("matchmaking", faiths), "faith [religion]", "none [religion]");
   }

@@ -520,7 +520,8 @@ public final class Gate {
             });
   }
 
-  Boundary boundary() {
+  /** The same checks, as adapters see them. */
+  public Boundary boundary() {
     return boundary;
   }
 

@@ -123,6 +123,15 @@ record GateBoundary(Gate gate) implements Boundary {
   }
 
   @Override
+  public boolean keepsMeaning(Label label, int meaning) {
+    Policy policy = gate.lastPolicy();
+    if (!policy.knows(label)) {
+      throw gate.denials().refusal(RefusedException.Reason.STALE_POLICY);
+    }
+    return policy.keepsMeaning(label, meaning);
+  }
+
+  @Override
   public Registry registry() {
     return gate.registry();
   }

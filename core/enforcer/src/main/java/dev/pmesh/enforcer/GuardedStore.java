@@ -133,6 +133,11 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
     }
   }
 
+  @Override
+  public byte[] sealUnchecked(Label label, Item item) {
+    return new Prepared(this, gate.policy(), label, true).seal(item);
+  }
+
   private Decision<Write> prepared(
       @Nullable Denial denial, Policy policy, Label label, @Nullable Item item) {
     return denial != null
@@ -296,14 +301,9 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
     } catch (LabelFormatException damaged) {
       return null;
     }
-    if (!stamp.seals(array, to, item)) {
-      return null;
-    }
-    Policy policy = gate.lastPolicy();
-    if (!policy.knows(stamp.label)) {
-      throw gate.denials().refusal(Reason.STALE_POLICY);
-    }
-    return policy.keepsMeaning(stamp.label, stamp.meaning) ? stamp.label : null;
+    return stamp.seals(array, to, item) && gate.boundary().keepsMeaning(stamp.label, stamp.meaning)
+        ? stamp.label
+        : null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer;
 
+import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.adapter.Decision;
 import dev.pmesh.enforcer.adapter.Item;
 import dev.pmesh.enforcer.adapter.ReadBatch;
@@ -94,6 +95,7 @@ final class Screening implements ReadBatch {
 
   @Override
   public Decision<Screened> screenLabelled(Store store, Item item, Label own) {
+    Preconditions.checkState(policy != Policy.EMPTY, "refresh the batch before screening");
     GuardedStore from = (GuardedStore) store;
     StoreRules rules = from.under(policy);
     if (!rules.goesByLabelsAlone()) {

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -364,7 +365,12 @@ public final class Zone {
     return next;
   }
 
-  /** The checks of the enforcer that this zone belongs to. For adapters. */
+  /** That of the enforcer which this zone belongs to. For adapters. */
+  public Boundary boundary() {
+    return gate.boundary();
+  }
+
+  /** The checks of that enforcer. For the agent. */
   public Gate gate() {
     return gate;
   }

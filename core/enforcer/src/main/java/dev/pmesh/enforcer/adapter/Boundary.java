@@ -100,6 +100,14 @@ public interface Boundary {
   /** The newest that it has held. It may have no lease, so allow nothing by it. */
   Policy lastPolicy();
 
+  /**
+   * Whether a label that was stored with its {@linkplain Policy#meaning meaning}, and not in a
+   * store's seal, is safe to read.
+   *
+   * @throws RefusedException if it is newer than the policy held
+   */
+  boolean keepsMeaning(Label label, int meaning);
+
   /** Where facts about a store outlive its disks. */
   Registry registry();
 }

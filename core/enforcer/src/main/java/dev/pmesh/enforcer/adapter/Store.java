@@ -80,6 +80,15 @@ public interface Store {
   Decision<Write> prepareChecked(Zone zone, Label label);
 
   /**
+   * Seals a label with no check. That is only for a place which the policy does not list and which
+   * may hold any label, such as a consumer group's notes. Its readers {@link #open} and {@link
+   * #admit}, since every {@link #read} of such a place is blocked.
+   *
+   * @throws RefusedException if there is no lease
+   */
+  byte[] sealUnchecked(Label label, Item item);
+
+  /**
    * Checks an item that has come from the store, and raises the zone if it may be shown. One whose
    * seal is missing or damaged is blocked. For many items, see {@link ReadBatch}.
    */

@@ -7,15 +7,18 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.ReadBatch;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.BlockedRecord;
 import dev.pmesh.kafka.StoppedPartitionException;
 import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.kafka.internal.label.LabelReader;
+import dev.pmesh.kafka.internal.label.RecordItem;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,10 +64,11 @@ final class Fetch {
   private static final int MAX_BYTES = 2 << 20;
 
   private final KafkaProxy proxy;
-  private final Gate gate;
+  private final Boundary boundary;
+  private final ReadBatch reads;
   private final LabelReader labels;
   private final BiConsumer<ConsumerRecord<byte[], byte[]>, Label> permitted;
-  private final List<Screened> given = new ArrayList<>();
+  private final List<ReadBatch.Screened> given = new ArrayList<>();
   private Label joined = Label.PUBLIC;
 
   /** Of the records that were looked at, unpacked. */
@@ -77,7 +81,14 @@ final class Fetch {
 
   /** A record and its verdict. One that {@code stops} its partition is not passed over. */
   private record Screened(
-      ConsumerRecord<byte[], byte[]> record, Label label, @Nullable Denial denial, boolean stops) {}
+      ConsumerRecord<byte[], byte[]> record,
+      ReadBatch.@Nullable Screened passed,
+      @Nullable Denial denial,
+      boolean stops) {
+    Label label() {
+      return passed == null ? Label.PUBLIC : passed.label();
+    }
+  }
 
   /** The screened records of a batch, which reach up to an offset. */
   private record Part(RecordBatch batch, List<Screened> records, long lastOffset) {}
@@ -88,7 +99,8 @@ final class Fetch {
       LabelReader labels,
       BiConsumer<ConsumerRecord<byte[], byte[]>, Label> permitted) {
     this.proxy = proxy;
-    this.gate = proxy.guard.gate();
+    this.boundary = proxy.guard.boundary();
+    this.reads = boundary.newReadBatch();
     this.labels = labels;
     this.permitted = permitted;
   }
@@ -129,9 +141,7 @@ final class Fetch {
         }
       }
     } finally {
-      if (bytes > 0) {
-        gate.flushBlocks();
-      }
+      reads.flush();
     }
     screened.forEach((partition, parts) -> partition.setRecords(settle(parts)));
     if ((bytes > 0 || denied)
@@ -147,7 +157,7 @@ final class Fetch {
    */
   private boolean hideDenial(Topic topic, PartitionData partition) {
     if (partition.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()
-        || topic.under(gate.policy()).source() == null) {
+        || topic.store.rules().source() == null) {
       return false;
     }
     partition.setErrorCode(
@@ -160,29 +170,18 @@ final class Fetch {
    * screening, and it misses any erasure. This one refuses then. Null if there can be neither.
    */
   @Nullable Runnable lastCheck() {
-    if (given.isEmpty() || !gate.lastPolicy().consent().isUsed()) {
+    if (given.isEmpty() || !boundary.lastPolicy().consent().isUsed()) {
       return null;
     }
     return () -> {
-      Policy policy = gate.policy();
-      if (!given.stream().allMatch(each -> stillPasses(each, policy))) {
-        throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();
+      if (!reads.stands(given)) {
+        throw boundary.refuse(RefusedException.Reason.STALE_POLICY).await();
       }
     };
   }
 
-  private boolean stillPasses(Screened given, Policy policy) {
-    var record = given.record;
-    return gate.self().under(policy).letsThrough(given.label)
-        && !proxy
-            .guard
-            .topic(record.topic())
-            .under(policy)
-            .isErased(given.label, record.key(), record.value(), record.headers());
-  }
-
   private List<Part> screen(Topic topic, PartitionData partition, long from) {
-    Policy policy = gate.policy();
+    reads.refresh();
     List<AbortedTransaction> aborted =
         new ArrayList<>(requireNonNullElse(partition.abortedTransactions(), List.of()));
     List<Part> parts = new ArrayList<>();
@@ -201,7 +200,7 @@ final class Fetch {
       Part part =
           batch.isControlBatch() || (batch.isTransactional() && aborted.stream().anyMatch(itsOwn))
               ? new Part(batch, List.of(), batch.lastOffset())
-              : screen(topic, partition.partitionIndex(), batch, from, policy);
+              : screen(topic, partition.partitionIndex(), batch, from);
       if (part.lastOffset >= Math.max(from, batch.baseOffset())) {
         parts.add(part);
         advanced = true;
@@ -213,7 +212,7 @@ final class Fetch {
     return parts;
   }
 
-  private Part screen(Topic topic, int partition, RecordBatch batch, long from, Policy policy) {
+  private Part screen(Topic topic, int partition, RecordBatch batch, long from) {
     List<Screened> records = new ArrayList<>();
     for (Record raw : batch) {
       if (raw.offset() < from) {
@@ -228,8 +227,8 @@ final class Fetch {
       if (Probe.is(record)) {
         continue;
       }
-      Screened next = judge(topic, record, policy);
-      if (next.denial == null && !fits(next.label, policy)) {
+      Screened next = judge(topic, record);
+      if (next.denial == null && !fits(next.label())) {
         return new Part(batch, records, raw.offset() - 1);
       }
       records.add(next);
@@ -246,9 +245,9 @@ final class Fetch {
   }
 
   /** An answer ends early where one more label would make a forbidden combination. */
-  private boolean fits(Label label, Policy policy) {
+  private boolean fits(Label label) {
     if (!joined.covers(label)) {
-      if (!gate.self().under(policy).letsThrough(joined.join(label))
+      if (!(reads.fits(joined.join(label)) || boundary.observes())
           || proxy.program.clash(joined.join(label)) != null) {
         return false;
       }
@@ -273,25 +272,26 @@ final class Fetch {
         Optional.of(batch.partitionLeaderEpoch()));
   }
 
-  private Screened judge(Topic topic, ConsumerRecord<byte[], byte[]> record, Policy policy) {
-    Label own = labels.read(topic, record, policy);
+  private Screened judge(Topic topic, ConsumerRecord<byte[], byte[]> record) {
+    RecordItem.Read item = new RecordItem.Read(record);
+    Label own = labels.read(topic, item);
     own = own != null ? own : labels.observe(topic, record);
     if (own == null) {
       boolean stops = !labels.skips(record);
       boolean audited = stops && proxy.stops.contains(LabelReader.reference(record));
       return new Screened(
           record,
-          Label.PUBLIC,
-          audited ? null : labels.reject(record, LabelReader.fault(record), !stops),
+          null,
+          audited ? null : LabelReader.reject(topic, record, LabelReader.fault(record), !stops),
           stops);
     }
-    Label label = topic.under(policy).onRead(own, record.key(), record.headers());
-    Denial denial = topic.tryScreen(gate, policy, label, record);
-    Label clash = denial == null ? proxy.program.clash(label) : null;
-    if (clash != null) {
-      denial = gate.tryScreen(clash, gate.self(), topic.qualified, LabelReader.reference(record));
+    Decision<ReadBatch.Screened> decision = reads.screenLabelled(topic.store, item, own);
+    if (!(decision instanceof Decision.Allowed<ReadBatch.Screened> allowed)) {
+      return new Screened(record, null, decision.denial(), false);
     }
-    return new Screened(record, label, denial, false);
+    Label clash = proxy.program.clash(allowed.value().label());
+    Denial denial = clash == null ? null : topic.store.admit(clash, item.reference()).denial();
+    return new Screened(record, allowed.value(), denial, false);
   }
 
   /** Nothing after a blocked record is shown before that block is durable. */
@@ -323,9 +323,9 @@ final class Fetch {
         return false;
       }
       if (outcome == null) {
-        permitted.accept(each.record, each.label);
+        permitted.accept(each.record, each.label());
         kept.add(each.record);
-        given.add(each);
+        given.add(requireNonNull(each.passed));
       }
     }
     Batches.thin(part.batch, kept, part.lastOffset, out);
@@ -334,9 +334,8 @@ final class Fetch {
 
   /** A screening counts no flow, and the search for a source's earlier copies goes by those. */
   private @Nullable Denial check(Screened permitted) {
-    String source = proxy.guard.topic(permitted.record.topic()).qualified;
-    return gate.tryCheck(
-        permitted.label, gate.self(), source, LabelReader.reference(permitted.record));
+    Store store = proxy.guard.topic(permitted.record.topic()).store;
+    return store.admit(permitted.label(), LabelReader.reference(permitted.record)).denial();
   }
 
   private void report(Screened waiting, @Nullable FlowException outcome) {

@@ -2,17 +2,16 @@ package dev.pmesh.sidecar.kafka;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.exits.Peer;
-import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -38,8 +37,7 @@ final class Transactions {
    */
   private static final Pattern STREAMS = Pattern.compile("-StreamThread-\\d+-producer$");
 
-  /** It is {@code unkeyed} if only its label says whose it is. */
-  private record Write(Peer writer, Topic topic, Label label, boolean unkeyed) {}
+  private record Write(Peer writer, Store.Write sealed) {}
 
   private static final class Open {
     final Set<Write> writes = ConcurrentHashMap.newKeySet();
@@ -54,13 +52,13 @@ final class Transactions {
     }
   }
 
-  private final Gate gate;
+  private final Boundary boundary;
 
   /** By transactional id. One that began under an earlier sidecar is missing, and cannot commit. */
   private final Map<String, Open> open = new ConcurrentHashMap<>();
 
-  Transactions(Gate gate) {
-    this.gate = gate;
+  Transactions(Boundary boundary) {
+    this.boundary = boundary;
   }
 
   void started(InitProducerIdRequestData request, InitProducerIdResponseData response) {
@@ -74,11 +72,10 @@ final class Transactions {
     return transaction == null ? Label.PUBLIC : transaction.floor;
   }
 
-  void wrote(@Nullable String id, Peer writer, Topic topic, Label label, Headers headers) {
+  void wrote(@Nullable String id, Peer writer, Store.Write sealed) {
     Open transaction = id == null ? null : open.get(id);
     if (transaction != null) {
-      boolean unkeyed = topic.under(gate.lastPolicy()).leavesMembersToTheLabel(headers);
-      transaction.writes.add(new Write(writer, topic, label, unkeyed));
+      transaction.writes.add(new Write(writer, sealed));
     }
   }
 
@@ -114,17 +111,16 @@ final class Transactions {
   }
 
   private boolean stands(Open transaction) {
-    Zone zone = gate.open(Label.PUBLIC, "commit", null);
+    Zone zone = boundary.open(Label.PUBLIC, "commit");
     try {
       for (Write write : transaction.writes) {
         Denial.requireNone(write.writer.receive(zone, "commit", () -> null));
       }
       Label label = zone.label();
       for (Write write : transaction.writes) {
-        Label checked = write.topic.under(gate.policy()).onCommit(label);
-        Denial.requireNone(write.topic.tryWrite(gate, gate.policy(), zone, checked));
+        write.sealed.checkCommit(zone, label).orThrow();
       }
-      if (transaction.writes.stream().allMatch(write -> hasAllOf(write, label))) {
+      if (transaction.writes.stream().allMatch(write -> write.sealed.carries(label))) {
         return true;
       }
       transaction.lacked = label;
@@ -133,13 +129,5 @@ final class Transactions {
       log.warn("A commit was {}", blocked.getMessage());
     }
     return false;
-  }
-
-  /** By what a header keeps. A program that fetches ahead gains members all the time. */
-  private boolean hasAllOf(Write write, Label label) {
-    Topic.Rules rules = write.topic.under(gate.policy());
-    return write.unkeyed
-        ? write.label.portable().covers(label.portable())
-        : rules.stored(write.label).portable().covers(rules.stored(label).portable());
   }
 }

@@ -117,7 +117,7 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
     this.transactions = transactions;
     this.decides = parks || transactions != null;
     this.terms = terms;
-    this.wait = new Wait(terms, zone.gate(), partition, offset);
+    this.wait = new Wait(terms, zone.boundary(), partition, offset);
     zone.belongTo(this);
   }
 

@@ -2,9 +2,9 @@ package dev.pmesh.kafka.internal.call;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -14,9 +14,9 @@ public final class Refusals {
   private Refusals() {}
 
   /** This thread's zone. If a task of a call has none, the refusal fails that call. */
-  public static Zone zoneIn(Gate gate) {
+  public static Zone zoneIn(Boundary boundary) {
     try {
-      return gate.zone();
+      return boundary.zone();
     } catch (RefusedException e) {
       if (Errand.owner() instanceof Errand.Sender waiter) {
         waiter.refused(e);

@@ -1,7 +1,7 @@
 package dev.pmesh.kafka.internal.call;
 
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.policy.Label;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -24,16 +24,16 @@ final class Wait {
   private static final long FIRST_LOOK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private final Terms terms;
-  private final Gate gate;
+  private final Boundary boundary;
   private final String partition;
   private final long offset;
   private volatile @Nullable Thread waiter;
   private OptionalLong sinceNanos = OptionalLong.empty();
   private long reports;
 
-  Wait(Terms terms, Gate gate, String partition, long offset) {
+  Wait(Terms terms, Boundary boundary, String partition, long offset) {
     this.terms = terms;
-    this.gate = gate;
+    this.boundary = boundary;
     this.partition = partition;
     this.offset = offset;
   }
@@ -87,7 +87,7 @@ final class Wait {
 
   /** Outside the call's zone, whose label could keep the line from the log. */
   private void report(long seconds, String work) {
-    try (Scope scope = gate.open(Label.PUBLIC, partition, null).bind()) {
+    try (Scope scope = boundary.open(Label.PUBLIC, partition).bind()) {
       LOG.error(
           "{}@{} is not committed, and has waited {} s for {}. End that work or, if it is meant to"
               + " outlive its input, start it inside Zones.detach",

@@ -1,20 +1,21 @@
 package dev.pmesh.kafka.internal.consume;
 
 import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.ReadBatch;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.BlockedRecord;
 import dev.pmesh.kafka.StoppedPartitionException;
 import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.kafka.internal.label.Topic;
-import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Verdict;
-import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import dev.pmesh.weaver.tracing.Arrivals;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -33,31 +34,29 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The records that are polled but not done, in order. They are screened ahead of the hand-over, so
- * that a batch's blocks share one wait for the audit. Screening permits nothing: {@link #stands} is
+ * that a batch's blocks share one wait for the audit. Screening permits nothing: {@link #admit} is
  * the check that counts.
  */
 final class Backlog {
   private static final Logger LOG = LoggerFactory.getLogger(Backlog.class);
 
-  private final Gate gate;
+  private final ReadBatch reads;
   private final LabelReader labels;
   private final Lanes lanes;
   private final Consumer<BlockedRecord> onBlocked;
   private final Consumer<StoppedPartitionException> onStopped;
   private final Deque<Fetched> fresh = new ArrayDeque<>();
   private final Deque<Fetched> screened = new ArrayDeque<>();
-  private Policy policy = Policy.EMPTY;
-  private Destination self = Policy.EMPTY.destination("");
+  private final List<ReadBatch.Screened> due = new ArrayList<>();
   private int permitted;
-  private boolean gathered;
 
   Backlog(
-      Gate gate,
+      Boundary boundary,
       LabelReader labels,
       Lanes lanes,
       Consumer<BlockedRecord> onBlocked,
       Consumer<StoppedPartitionException> onStopped) {
-    this.gate = gate;
+    this.reads = boundary.newReadBatch();
     this.labels = labels;
     this.lanes = lanes;
     this.onBlocked = onBlocked;
@@ -75,13 +74,10 @@ final class Backlog {
   private void labelItsSpan(Fetched record) {
     Topic topic = record.lane.topic;
     try {
-      Policy held = gate.policy();
-      Label own = LabelHeader.take(record.raw, topic, gate, held);
+      Store.Rules rules = topic.store.rules();
+      Label own = LabelHeader.take(record, topic);
       record.label = own;
-      Arrivals.label(
-          own == null
-              ? null
-              : topic.under(held).onRead(own, record.raw.key(), record.raw.headers()));
+      Arrivals.label(own == null ? null : rules.labelOf(record, own));
     } catch (RefusedException screenedLater) {
       Arrivals.label(null);
     }
@@ -104,58 +100,54 @@ final class Backlog {
 
   /** Whether the version that screened the records lets this service have a label. */
   boolean admits(Label label) {
-    return self.check(label) == Verdict.ALLOW;
+    return reads.fits(label);
   }
 
   /**
-   * The check that counts: the enforcer holds the version that screened the batch, and no choice of
-   * a member has forbidden a record since. Otherwise all is screened again, so a late block takes
-   * the way of any other.
+   * Whether the enforcer holds the version that screened the batch, and no choice of a member has
+   * forbidden a record since. Otherwise all is screened again, so a late block takes the way of any
+   * other.
    *
    * @throws RefusedException if there is no lease
    */
   boolean stands(List<Fetched> batch) {
-    if (isStillPermitted(batch) && gate.policy().version() == policy.version()) {
-      return true;
+    return reads.stands(screeningsOf(batch)) || screenAgain();
+  }
+
+  /** The same as the check that counts, straight before the handler gets the batch in a zone. */
+  boolean admit(Zone zone, List<Fetched> batch) {
+    Decision<Void> decision = reads.admit(zone, screeningsOf(batch));
+    if (decision instanceof Decision.Refused<Void> refused
+        && refused.cause().reason() == RefusedException.Reason.STALE_POLICY) {
+      return screenAgain();
     }
+    decision.orThrow();
+    return true;
+  }
+
+  private List<ReadBatch.Screened> screeningsOf(List<Fetched> batch) {
+    due.clear();
+    for (Fetched record : batch) {
+      due.add(Objects.requireNonNull(record.screened));
+    }
+    return due;
+  }
+
+  private boolean screenAgain() {
     unscreen();
     screen();
     return false;
   }
 
-  private boolean isStillPermitted(List<Fetched> batch) {
-    if (policy.consent().isUsed()) {
-      for (Fetched record : batch) {
-        record.denial = tryScreen(record, Objects.requireNonNull(record.label));
-        if (record.denial != null) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** Counts a record of a batch that {@link #stands}. */
-  void count(Fetched record) {
-    Label label = Objects.requireNonNull(record.label);
-    gate.count(record.lane.topic.origin, gate.self(), label, Outcome.ALLOWED);
-  }
-
   /** Screens what is new, and everything if the policy has changed. */
   void screen() {
-    Policy held = gate.policy();
-    if (held.edition() != policy.edition()) {
-      policy = held;
-      self = held.destination(gate.self().name());
+    if (reads.refresh()) {
       unscreen();
     }
     try {
       screenFresh();
     } finally {
-      if (gathered) {
-        gathered = false;
-        gate.flushBlocks();
-      }
+      reads.flush();
     }
   }
 
@@ -188,21 +180,17 @@ final class Backlog {
     if (record.observed) {
       record.label = null;
     }
-    Label own = record.label != null ? record.label : labels.read(topic, record.raw, policy);
+    Label own = record.label != null ? record.label : labels.read(topic, record);
     record.observed = own == null;
     own = own != null ? own : labels.observe(topic, record.raw);
     if (own == null) {
       return reject(record, LabelReader.fault(record.raw));
     }
-    Label label = topic.under(policy).onRead(own, record.raw.key(), record.raw.headers());
-    record.label = label;
-    return tryScreen(record, label);
-  }
-
-  private @Nullable Denial tryScreen(Fetched record, Label label) {
-    Denial denial = record.lane.topic.tryScreen(gate, policy, label, record.raw);
-    gathered |= denial != null;
-    return denial;
+    record.label = own;
+    Decision<ReadBatch.Screened> decision = reads.screenLabelled(topic.store, record, own);
+    record.screened =
+        decision instanceof Decision.Allowed<ReadBatch.Screened> allowed ? allowed.value() : null;
+    return decision.denial();
   }
 
   /** Has a permitted record stop its partition, unless an admin has decided to pass over it. */
@@ -247,7 +235,7 @@ final class Backlog {
       record.lane.stoppedBare = record.label == null && !LabelHeader.isOn(record.raw);
       lanes.stop(record.lane, record.raw.offset());
     }
-    return labels.reject(record.raw, fault, !record.stops);
+    return LabelReader.reject(record.lane.topic, record.raw, fault, !record.stops);
   }
 
   /**

@@ -2,10 +2,10 @@ package dev.pmesh.kafka.internal.consume;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Floors;
 import dev.pmesh.kafka.internal.call.Lost;
@@ -15,7 +15,6 @@ import dev.pmesh.policy.Subjects;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -52,7 +51,7 @@ final class Delivery<K, V> implements AutoCloseable {
           BytesDeserializer.class,
           StringDeserializer.class);
 
-  private final Gate gate;
+  private final Boundary boundary;
   private final Backlog backlog;
   private final Lanes lanes;
   private final Batching batching;
@@ -71,7 +70,7 @@ final class Delivery<K, V> implements AutoCloseable {
   private volatile boolean byMember;
 
   Delivery(Backlog backlog, Lanes lanes, Subscription<K, V> wanted) {
-    this.gate = lanes.kafka.gate();
+    this.boundary = lanes.kafka.boundary();
     this.backlog = backlog;
     this.lanes = lanes;
     this.batching = wanted.batching();
@@ -137,7 +136,7 @@ final class Delivery<K, V> implements AutoCloseable {
         // Handing over a later record would show the block before it is durable.
         backlog.settle(record, record.denial);
       } else {
-        Label wider = joined.join(Objects.requireNonNull(record.label));
+        Label wider = joined.join(record.screenedLabel());
         if (!batch.isEmpty()
             && !wider.equals(joined)
             && (!backlog.admits(wider) || (byMember && differs(record, batch.get(0))))) {
@@ -161,8 +160,8 @@ final class Delivery<K, V> implements AutoCloseable {
   }
 
   private static boolean differs(Fetched one, Fetched other) {
-    Subjects these = Objects.requireNonNull(one.label).subjects();
-    Subjects those = Objects.requireNonNull(other.label).subjects();
+    Subjects these = one.screenedLabel().subjects();
+    Subjects those = other.screenedLabel().subjects();
     return these.besides(those).hasMembers() || those.besides(these).hasMembers();
   }
 
@@ -184,7 +183,7 @@ final class Delivery<K, V> implements AutoCloseable {
   /** Whether the batch is done with. */
   private boolean run(Label joined) {
     Fetched first = batch.get(0);
-    Zone zone = gate.open(joined, first.lane.topic.name, null);
+    Zone zone = boundary.open(joined, first.lane.topic.name);
     Attempt attempt =
         new Attempt(
             zone,
@@ -301,11 +300,8 @@ final class Delivery<K, V> implements AutoCloseable {
       records.add(deserialize(record.raw));
     }
     // Also if it was asked before the deserializers saw the records, since they take time.
-    if (!backlog.stands(batch)) {
+    if (!backlog.admit(attempt.zone, batch)) {
       return false;
-    }
-    for (Fetched record : batch) {
-      backlog.count(record);
     }
     try {
       CompletionStage<?> stage = handler.call(records);

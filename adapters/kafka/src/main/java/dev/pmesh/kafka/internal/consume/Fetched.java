@@ -1,20 +1,24 @@
 package dev.pmesh.kafka.internal.consume;
 
 import dev.pmesh.enforcer.Denial;
-import dev.pmesh.kafka.internal.label.LabelReader;
+import dev.pmesh.enforcer.adapter.ReadBatch;
+import dev.pmesh.kafka.internal.label.RecordItem;
 import dev.pmesh.policy.Label;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** A record between the poll and its handler. */
-final class Fetched {
+final class Fetched extends RecordItem.Read {
   final Lane lane;
-  final ConsumerRecord<byte[], byte[]> raw;
   final long arrivedNanos;
 
-  /** Null until it has been read, and for good if it is missing or damaged. */
+  /** Its own. Null until it has been read, and for good if it is missing or damaged. */
   @Nullable Label label;
+
+  /** What its last screening gave, unless that denied it. */
+  ReadBatch.@Nullable Screened screened;
 
   /** Set while the record is not to be handed over. */
   @Nullable Denial denial;
@@ -32,17 +36,18 @@ final class Fetched {
   boolean lent;
 
   Fetched(Lane lane, ConsumerRecord<byte[], byte[]> raw, long arrivedNanos) {
+    super(raw);
     this.lane = lane;
-    this.raw = raw;
     this.arrivedNanos = arrivedNanos;
+  }
+
+  /** The label under which it is handed over. */
+  Label screenedLabel() {
+    return Objects.requireNonNull(screened).label();
   }
 
   /** The position of this record, or with 1 of the next, and the epoch that proves it. */
   OffsetAndMetadata at(int ahead) {
     return new OffsetAndMetadata(raw.offset() + ahead, raw.leaderEpoch(), lane.topicMark);
-  }
-
-  String reference() {
-    return LabelReader.reference(raw);
   }
 }

@@ -3,7 +3,7 @@ package dev.pmesh.kafka.internal.consume;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
-import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.call.Floors;
 import dev.pmesh.kafka.internal.label.Topic;
 import java.util.Optional;
@@ -113,9 +113,9 @@ final class Lane {
     closedUnder = version;
   }
 
-  boolean hasRested(Gate gate) {
+  boolean hasRested(Boundary boundary) {
     return System.nanoTime() - restsUntilNanos >= 0
-        || (closedUnder != NONE && closedUnder != gate.lastPolicy().version());
+        || (closedUnder != NONE && closedUnder != boundary.lastPolicy().version());
   }
 
   void keepFloors(long first, long last, Floors needed) {

@@ -261,7 +261,7 @@ final class Lanes implements AutoCloseable {
 
   void wakeRested() {
     for (Lane lane : held.values()) {
-      if (lane.resting && lane.hasRested(kafka.gate())) {
+      if (lane.resting && lane.hasRested(kafka.boundary())) {
         lane.resting = false;
         if (lane.fetches()) {
           consumer.resume(List.of(lane.partition));

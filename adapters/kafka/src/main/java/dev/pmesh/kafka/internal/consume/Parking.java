@@ -8,7 +8,7 @@ import com.google.common.primitives.Longs;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.internal.call.Attempt;
-import dev.pmesh.kafka.internal.label.RecordSubject;
+import dev.pmesh.kafka.internal.label.RecordItem;
 import dev.pmesh.kafka.internal.produce.Writer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -31,7 +31,7 @@ public final class Parking implements AutoCloseable {
   public static final String FAILURES = "pmesh.failures";
   public static final String ERROR = "pmesh.error";
   public static final String ORIGIN = "pmesh.origin";
-  public static final String OMITTED = RecordSubject.OMITTED;
+  public static final String OMITTED = RecordItem.OMITTED;
   static final String TIMESTAMP = "pmesh.timestamp";
   public static final String PIECE = "pmesh.piece";
   public static final String PIECE_OF = "pmesh.piece-of";

@@ -97,9 +97,9 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
     this.topics = wanted.topics();
     this.lanes = new Lanes(kafka, wanted);
     this.labels = kafka.labelReader();
-    this.closed = new ClosedTopics(kafka.gate());
+    this.closed = new ClosedTopics(kafka.boundary());
     this.backlog =
-        new Backlog(kafka.gate(), labels, lanes, listeners.blocked(), listeners.stopped());
+        new Backlog(kafka.boundary(), labels, lanes, listeners.blocked(), listeners.stopped());
     this.delivery = new Delivery<>(backlog, lanes, wanted);
     this.positions = new Positions(lanes, backlog, start, new NewGroup(wanted));
     this.announcer = new Announcer(lanes, listeners.partitions());
@@ -323,7 +323,7 @@ public final class PollLoop implements ConsumerRebalanceListener, AutoCloseable 
     }
     for (Lane lane : waiting) {
       lanes.rest(lane);
-      long version = lanes.kafka.gate().lastPolicy().version();
+      long version = lanes.kafka.boundary().lastPolicy().version();
       if (closed.denied(lane.topic)) {
         lane.restWhileClosed(version);
       }

@@ -1,10 +1,9 @@
 package dev.pmesh.kafka.internal.label;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -14,11 +13,11 @@ import org.slf4j.LoggerFactory;
 public final class ClosedTopics {
   private static final Logger LOG = LoggerFactory.getLogger(ClosedTopics.class);
 
-  private final Gate gate;
+  private final Boundary boundary;
   private final Map<String, Long> toldUnder = new HashMap<>();
 
-  public ClosedTopics(Gate gate) {
-    this.gate = gate;
+  public ClosedTopics(Boundary boundary) {
+    this.boundary = boundary;
   }
 
   /**
@@ -28,26 +27,27 @@ public final class ClosedTopics {
    */
   @CanIgnoreReturnValue
   public synchronized boolean denied(Topic topic) {
-    Policy policy = gate.policy();
-    Label source = topic.under(policy).source();
-    boolean closed = source != null && !gate.self().under(policy).letsThrough(source);
-    if (Long.valueOf(policy.version()).equals(toldUnder.put(topic.name, policy.version()))) {
-      return closed;
+    long version = boundary.policy().version();
+    Store.Rules rules = topic.store.rules();
+    Label source = rules.source();
+    String why = rules.whyClosed();
+    if (Long.valueOf(version).equals(toldUnder.put(topic.name, version))) {
+      return why != null;
     }
-    if (source != null && closed) {
+    if (source != null && why != null) {
       // No record is passed over, so nothing has to wait for the audit.
-      Denial unused = gate.tryCheck(source, gate.self(), topic.qualified, topic.name);
+      var unused = topic.store.admit(source, topic.name);
       LOG.error(
           "{} gets no record of {}, since each has the topic's source: {}",
-          gate.self().name(),
+          boundary.service(),
           topic.name,
-          gate.self().under(policy).why(source).text());
+          why);
     } else {
       LOG.error(
           "The brokers do not let {} read {}. Name it in the policy, and run: pmesh kafka acls",
-          gate.self().name(),
+          boundary.service(),
           topic.name);
     }
-    return closed;
+    return why != null;
   }
 }

@@ -1,6 +1,7 @@
 package dev.pmesh.kafka.internal.label;
 
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.kafka.internal.client.Durability;
 import java.util.Map;
@@ -10,19 +11,19 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Guard {
   private static final int MAX_TOPICS_KEPT = 10_000;
 
-  private final Gate gate;
+  private final Boundary boundary;
   private final Clients clients;
   private final Durability durability;
   private final Map<String, Topic> topics = new ConcurrentHashMap<>();
 
   public Guard(Gate gate, Clients clients) {
-    this.gate = gate;
+    this.boundary = gate.boundary();
     this.clients = clients;
     this.durability = new Durability(gate, clients);
   }
 
-  public Gate gate() {
-    return gate;
+  public Boundary boundary() {
+    return boundary;
   }
 
   public Clients clients() {
@@ -34,7 +35,7 @@ public final class Guard {
   }
 
   public LabelReader labelReader() {
-    return new LabelReader(gate, clients);
+    return new LabelReader(boundary, clients);
   }
 
   public Topic topic(String name) {
@@ -45,6 +46,6 @@ public final class Guard {
     if (topics.size() >= MAX_TOPICS_KEPT) {
       topics.clear();
     }
-    return topics.computeIfAbsent(name, n -> new Topic(n, gate));
+    return topics.computeIfAbsent(name, n -> new Topic(n, boundary));
   }
 }

@@ -3,13 +3,12 @@ package dev.pmesh.kafka.internal.label;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.BlockedRecord;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.TopicDecisions;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,24 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the label of a fetched record, asking what admins decided if it has none. One thread. */
 public final class LabelReader implements AutoCloseable {
-  private final Gate gate;
+  private final Boundary boundary;
   private final Clients clients;
   private final Map<String, TopicDecisions> decisions = new HashMap<>();
 
   private @Nullable Admin admin;
 
-  LabelReader(Gate gate, Clients clients) {
-    this.gate = gate;
+  LabelReader(Boundary boundary, Clients clients) {
+    this.boundary = boundary;
     this.clients = clients;
   }
 
   /** The record's own label, or the one assumed before a cut-over; null if there is neither. */
-  public @Nullable Label read(Topic topic, ConsumerRecord<byte[], byte[]> record, Policy policy) {
-    Label own = LabelHeader.take(record, topic, gate, policy);
+  public @Nullable Label read(Topic topic, RecordItem.Read item) {
+    ConsumerRecord<byte[], byte[]> record = item.raw;
+    Label own = LabelHeader.take(item, topic);
     if (own != null || LabelHeader.isOn(record)) {
       return own;
     }
-    Label assumed = topic.under(policy).source();
+    Label assumed = topic.store.rules().source();
     return assumed != null
             && decisions(topic.name).assumesLabel(record.partition(), record.offset())
         ? assumed
@@ -45,8 +45,8 @@ public final class LabelReader implements AutoCloseable {
 
   /** The label under which a service that only observes takes a record that has none. */
   public @Nullable Label observe(Topic topic, ConsumerRecord<byte[], byte[]> record) {
-    return gate.observes() && !skips(record)
-        ? gate.observeUnlabelled(topic.qualified, fault(record), reference(record))
+    return boundary.observes() && !skips(record)
+        ? topic.store.observeUnlabelled(new RecordItem.Read(record), fault(record))
         : null;
   }
 
@@ -61,9 +61,10 @@ public final class LabelReader implements AutoCloseable {
   }
 
   /** Audits a record that cannot be handled. */
-  public Denial reject(ConsumerRecord<byte[], byte[]> record, String fault, boolean skipped) {
+  public static Denial reject(
+      Topic topic, ConsumerRecord<byte[], byte[]> record, String fault, boolean skipped) {
     String rule = fault + (skipped ? ", skipped as an admin decided" : "");
-    return gate.reject(record.topic(), gate.self().name(), rule, reference(record));
+    return topic.store.reject(new RecordItem.Read(record), rule);
   }
 
   /** How an audit record names a Kafka record. */
@@ -74,7 +75,7 @@ public final class LabelReader implements AutoCloseable {
   public TopicDecisions decisions(String topic) {
     TopicDecisions known = decisions.get(topic);
     if (known == null) {
-      known = TopicDecisions.read(gate.registry(), Calls.topicId(admin(), topic));
+      known = TopicDecisions.read(boundary.registry(), Calls.topicId(admin(), topic));
       decisions.put(topic, known);
     }
     return known;

@@ -1,12 +1,12 @@
 package dev.pmesh.kafka.internal.produce;
 
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.internal.client.ClientVersion;
 import dev.pmesh.kafka.internal.client.StandIn;
 import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -25,8 +25,8 @@ final class Checked {
   final Zone zone;
   final Label label;
   final Topic topic;
+  final Store.Write write;
   private final ProducerRecord<byte[], byte[]> bytes;
-  private final Policy policy;
 
   /** Whether the partitioner has thrown at it, so that the client is not to blame. */
   boolean turnedAway;
@@ -37,7 +37,7 @@ final class Checked {
       Zone zone,
       Label label,
       Topic topic,
-      Policy policy) {
+      Store.Write write) {
     if (bytes.headers().lastHeader(LabelHeader.NAME) != null) {
       throw new IllegalArgumentException(
           "the record has a label header already: read it through a guarded consumer");
@@ -47,7 +47,7 @@ final class Checked {
     this.zone = zone;
     this.label = label;
     this.topic = topic;
-    this.policy = policy;
+    this.write = write;
   }
 
   ProducerRecord<byte[], Checked> forTheClient() {
@@ -99,8 +99,7 @@ final class Checked {
       }
       requireDurable.accept(topic);
       byte[] value = record.bytes.value();
-      LabelHeader.add(
-          headers, record.bytes.key(), value, record.topic, record.label, record.policy);
+      LabelHeader.add(headers, record.bytes.key(), value, record.write);
       return value;
     }
   }

@@ -2,9 +2,9 @@ package dev.pmesh.kafka.internal.produce;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Floors;
 import dev.pmesh.kafka.internal.call.Outgrown;
@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * is sent: if the label has risen, the transaction is aborted, for its sender to make again.
  */
 final class Uncommitted implements Attempt.Holder {
-  private record Write(Zone zone, Label label, Topic topic) {
+  private record Write(Zone zone, Label label, Topic topic, Store.Write sealed) {
     Write(Checked record) {
-      this(record.zone, record.label, record.topic);
+      this(record.zone, record.label, record.topic, record.write);
     }
   }
 
@@ -36,15 +36,15 @@ final class Uncommitted implements Attempt.Holder {
     DECIDED
   }
 
-  private final Gate gate;
+  private final Boundary boundary;
   private final Multiset<Write> writes = LinkedHashMultiset.create();
   private final Set<Attempt> heldBack = new HashSet<>();
   private final Duration timeout;
   private volatile long deadlineNanos;
   private Stage stage = Stage.OPEN;
 
-  Uncommitted(Gate gate, Duration timeout) {
-    this.gate = gate;
+  Uncommitted(Boundary boundary, Duration timeout) {
+    this.boundary = boundary;
     this.timeout = timeout;
   }
 
@@ -101,11 +101,9 @@ final class Uncommitted implements Attempt.Holder {
     List<Write> needed = new ArrayList<>();
     for (Write write : writes.elementSet()) {
       Label label = decider.decides(write.zone, write.label);
-      Topic.Rules rules = write.topic.under(gate.lastPolicy());
-      if (!rules.stored(label).equals(rules.stored(write.label))) {
-        Denial.requireNone(
-            write.topic.tryWrite(gate, gate.policy(), decider, rules.onCommit(label)));
-        needed.add(new Write(write.zone, label, write.topic));
+      if (!write.sealed.carries(label)) {
+        write.sealed.checkCommit(decider, label).orThrow();
+        needed.add(new Write(write.zone, label, write.topic, write.sealed));
       }
     }
     if (!needed.isEmpty()) {
@@ -123,7 +121,7 @@ final class Uncommitted implements Attempt.Holder {
 
   /** Code in no zone may have learnt how any of the senders fared, so it stands for them all. */
   private Zone allSenders() {
-    Zone all = gate.open(Label.PUBLIC, "a commit in no zone", null);
+    Zone all = boundary.open(Label.PUBLIC, "a commit in no zone");
     writes
         .elementSet()
         .forEach(write -> all.join(write.zone.label(), "a sender in the transaction"));

@@ -2,9 +2,11 @@ package dev.pmesh.kafka.internal.produce;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Outgrown;
@@ -13,9 +15,9 @@ import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.kafka.internal.client.CommitsByName;
 import dev.pmesh.kafka.internal.client.StandIn;
 import dev.pmesh.kafka.internal.label.Guard;
+import dev.pmesh.kafka.internal.label.RecordItem;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +41,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   private static final int OWN_WAIT_MILLIS = 15_000;
 
   private final Guard kafka;
-  private final Gate gate;
+  private final Boundary boundary;
   private final Map<String, Object> settings;
   private final Supplier<Producer<byte[], Checked>> clients;
   private final Duration maxBlock;
@@ -56,7 +58,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   /** The lists hold the application's plugins, as {@link StandIn} takes them. */
   public Writer(Guard kafka, Map<String, ?> settings, List<?> forKeys, List<?> forValues) {
     this.kafka = kafka;
-    this.gate = kafka.gate();
+    this.boundary = kafka.boundary();
     this.settings = new HashMap<>(settings);
     var keys = StandIn.ForBytes.of(forKeys);
     var values = Checked.Sealer.of(forValues, this::requireDurable);
@@ -119,7 +121,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
     try {
       denial = checkAndSend(zone, given, bytes, new Output(zone, callback));
     } catch (RefusedException notDurable) {
-      denial = gate.refuse(notDurable.reason());
+      denial = boundary.refuse(notDurable.reason());
     }
     if (denial != null) {
       Refusals.heed(zone, denial);
@@ -129,12 +131,6 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
 
   private @Nullable Denial checkAndSend(
       Zone zone, ProducerRecord<?, ?> given, ProducerRecord<byte[], byte[]> bytes, Output output) {
-    Policy policy;
-    try {
-      policy = gate.policy();
-    } catch (RefusedException noLease) {
-      return gate.refuse(noLease.reason());
-    }
     Topic topic = kafka.topic(bytes.topic());
     Uncommitted transaction = uncommitted;
     Attempt call = Attempt.of(zone);
@@ -142,12 +138,18 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
         call == null || transaction == null
             ? zone.label()
             : call.floors().raise(topic.name, zone.label());
-    Denial denial = topic.tryWrite(gate, policy, zone, label, bytes);
-    if (denial != null) {
-      return denial;
+    Decision<Store.Write> decision =
+        topic.store.prepare(
+            zone, label, RecordItem.of(bytes.key(), bytes.value(), bytes.headers()));
+    if (!(decision instanceof Decision.Allowed<Store.Write> allowed)) {
+      return decision.denial();
     }
     try {
-      hand(new Checked(given, bytes, zone, label, topic, policy), call, transaction, output);
+      hand(
+          new Checked(given, bytes, zone, label, topic, allowed.value()),
+          call,
+          transaction,
+          output);
       return null;
     } catch (Partitioning.Raised raised) {
       var placed =
@@ -184,10 +186,9 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   @Override
   public Future<RecordMetadata> sendDecided(
       Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
-    Policy policy = gate.policy();
     Topic topic = kafka.topic(record.topic());
-    Denial.requireNone(topic.tryWrite(gate, policy, zone, label));
-    return wire.send(new Checked(record, record, zone, label, topic, policy).forTheClient());
+    Store.Write write = topic.store.prepareChecked(zone, label).orThrow();
+    return wire.send(new Checked(record, record, zone, label, topic, write).forTheClient());
   }
 
   @Override
@@ -285,7 +286,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
 
   public void beginTransaction() {
     wire.beginTransaction();
-    uncommitted = new Uncommitted(gate, transactionTimeout());
+    uncommitted = new Uncommitted(boundary, transactionTimeout());
     abortedInCommit = false;
   }
 

@@ -13,6 +13,7 @@ import dev.pmesh.kafka.internal.client.Retention;
 import dev.pmesh.kafka.internal.label.ClosedTopics;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.LabelReader;
+import dev.pmesh.kafka.internal.label.RecordItem;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.kafka.internal.state.Entries.Entry;
 import dev.pmesh.policy.Label;
@@ -102,7 +103,7 @@ final class Changelog implements AutoCloseable {
     } catch (RuntimeException | Error e) {
       writer.close();
       if (e instanceof TopicAuthorizationException) {
-        new ClosedTopics(kafka.gate()).denied(topic);
+        new ClosedTopics(kafka.boundary()).denied(topic);
       }
       throw e;
     }
@@ -292,7 +293,7 @@ final class Changelog implements AutoCloseable {
               + topic.name
               + ". Name it in the policy, and run: pmesh kafka acls");
     }
-    if (retention.compacts() && !rules().destination().compacted()) {
+    if (retention.compacts() && !topic.store.rules().isCompacted()) {
       throw untraceable(
           "the brokers compact "
               + topic.name
@@ -312,17 +313,13 @@ final class Changelog implements AutoCloseable {
     boolean accepted =
         onlyCompacts
             || (decided.skips(log.partition(), 0) && decided.skips(log.partition(), start - 1));
-    if (!accepted || rules().source() == null) {
+    if (!accepted || topic.store.rules().source() == null) {
       throw untraceable(
           ("%1$s-%2$d has lost its records before offset %3$d, and their labels. To go on without"
                   + " them, give %1$s a label under sources that covers all it has held, and run:"
                   + " pmesh kafka skip %1$s --partition %2$d --offset 0 --through %4$d")
               .formatted(topic.name, log.partition(), start, start - 1));
     }
-  }
-
-  private Topic.Rules rules() {
-    return topic.under(kafka.gate().policy());
   }
 
   private static RefusedException untraceable(String why) {
@@ -333,11 +330,14 @@ final class Changelog implements AutoCloseable {
       ConsumerRecord<byte[], byte[]> record,
       LabelReader labels,
       BiConsumer<ConsumerRecord<byte[], byte[]>, Label> taker) {
-    Label label = labels.read(topic, record, kafka.gate().policy());
+    // Only a policy that is in force says what a label's ids mean.
+    var unused = kafka.boundary().policy();
+    Label label = labels.read(topic, new RecordItem.Read(record));
     if (label == null) {
       boolean skipped = labels.skips(record);
       String fault = LabelReader.fault(record);
-      BlockedRecord blocked = LabelReader.awaitBlock(record, labels.reject(record, fault, skipped));
+      BlockedRecord blocked =
+          LabelReader.awaitBlock(record, LabelReader.reject(topic, record, fault, skipped));
       if (!skipped) {
         throw new StoppedPartitionException(fault, blocked);
       }

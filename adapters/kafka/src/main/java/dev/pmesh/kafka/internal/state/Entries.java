@@ -1,9 +1,8 @@
 package dev.pmesh.kafka.internal.state;
 
-import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Item;
 import dev.pmesh.kafka.KeyedState;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.client.Clients;
@@ -11,7 +10,6 @@ import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.kafka.internal.state.Changelog.Change;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.utils.Bytes;
@@ -43,7 +40,6 @@ public final class Entries implements AutoCloseable {
     static final Entry NONE = new Entry(Label.PUBLIC, null);
   }
 
-  private final Gate gate;
   private final Topic topic;
   private final Clients clients;
   private final Changelog changelog;
@@ -58,10 +54,9 @@ public final class Entries implements AutoCloseable {
   private @Nullable Draft draft;
 
   public Entries(Guard kafka, TopicPartition log) {
-    this.gate = kafka.gate();
     this.topic = kafka.topic(log.topic());
     this.clients = kafka.clients();
-    this.erasures = new Erasures(gate, topic);
+    this.erasures = new Erasures(kafka.boundary(), topic);
     this.changelog = new Changelog(kafka, log, this::store, reads::outdate);
   }
 
@@ -162,14 +157,7 @@ public final class Entries implements AutoCloseable {
     public void put(Zone zone, Bytes key, byte @Nullable [] value) {
       Change write = new Change(zone, key, new Entry(zone.label(), value));
       // A write that cannot be made fails now, where a handler can catch that.
-      requireTaken(zone, write.entry().label);
-      Denial.requireNone(
-          topic.tryAdmit(
-              gate,
-              gate.policy(),
-              zone,
-              zone.label(),
-              new ProducerRecord<>(topic.name, key.get(), value)));
+      topic.store.precheck(zone, write.entry().label, Item.of(key.get(), value)).orThrow();
       requireFreshReads(zone, key);
       if (attempt != null && attempt.isRunning()) {
         requireSameBrokers(attempt);
@@ -209,9 +197,8 @@ public final class Entries implements AutoCloseable {
 
   /** Counts no flow for a write that is allowed, since its send will. */
   private void requireTaken(Zone zone, Label label) {
-    Policy policy = gate.policy();
-    if (!topic.under(policy).takes(label)) {
-      Denial.requireNone(topic.tryWrite(gate, policy, zone, label));
+    if (!topic.store.rules().takes(label)) {
+      topic.store.prepareChecked(zone, label).orThrow();
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.pmesh.kafka.internal.state;
 
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Item;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.kafka.internal.state.Changelog.Change;
 import dev.pmesh.kafka.internal.state.Entries.Entry;
@@ -9,7 +11,6 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.utils.Bytes;
 
 /**
@@ -22,26 +23,26 @@ final class Erasures {
   /** A search goes through all keys, so the next waits this many times as long as it took. */
   private static final int REST = 100;
 
-  private final Gate gate;
+  private final Boundary boundary;
   private final Topic topic;
   private long cleanEdition = -1;
   private long nextSearchNanos = System.nanoTime();
 
-  Erasures(Gate gate, Topic topic) {
-    this.gate = gate;
+  Erasures(Boundary boundary, Topic topic) {
+    this.boundary = boundary;
     this.topic = topic;
   }
 
   boolean covers(Bytes key, Entry entry) {
-    Topic.Rules rules = topic.under(gate.policy());
-    return rules.hasErasures()
-        && rules.isErased(entry.label(), key.get(), entry.value(), new RecordHeaders());
+    Store.Rules rules = topic.store.rules();
+    return rules.hasErasedKeys()
+        && rules.isErased(Item.of(key.get(), entry.value()), entry.label());
   }
 
   /** Those that are due. Each has its key's label, of which the writer learns nothing. */
   List<Change> tombstones(Zone writer, Map<Bytes, Entry> stored) {
-    Policy policy = gate.policy();
-    if (!topic.under(policy).hasErasures()
+    Policy policy = boundary.policy();
+    if (!topic.store.rules().hasErasedKeys()
         || policy.edition() == cleanEdition
         || System.nanoTime() - nextSearchNanos < 0) {
       return List.of();
@@ -51,7 +52,7 @@ final class Erasures {
         stored.entrySet().stream()
             .filter(each -> covers(each.getKey(), each.getValue()))
             .map(each -> new Change(writer, each.getKey(), removed(each.getValue())))
-            .filter(change -> mayWrite(policy, change.entry().label()))
+            .filter(change -> mayWrite(change.entry().label()))
             .limit(MAX_IN_ONE_WRITE)
             .toList();
     cleanEdition = found.isEmpty() ? policy.edition() : -1;
@@ -65,7 +66,7 @@ final class Erasures {
   }
 
   /** A tombstone that is blocked would fail the write that it goes with. */
-  private boolean mayWrite(Policy policy, Label label) {
-    return topic.under(policy).takes(label) && gate.allows(policy, label, topic.target);
+  private boolean mayWrite(Label label) {
+    return topic.store.rules().takes(label);
   }
 }
