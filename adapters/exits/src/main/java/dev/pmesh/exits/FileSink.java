@@ -8,9 +8,10 @@ import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.Exit;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Pass;
 import java.io.Closeable;
@@ -38,8 +39,8 @@ public final class FileSink implements Closeable {
   /** PIPE_BUF: a pipe takes so much whole or not at all, and so an abort cannot tear a record. */
   private static final int MAX_PIPE_BYTES = 4096;
 
-  private final Gate gate;
-  private final Target target;
+  private final Boundary boundary;
+  private final Exit exit;
   private final Path path;
   private final Executor syncs =
       new ThreadPoolExecutor(
@@ -52,9 +53,9 @@ public final class FileSink implements Closeable {
   private volatile SyncedFile file;
   private boolean closed;
 
-  private FileSink(Gate gate, String sink, Path path) throws IOException {
-    this.gate = gate;
-    this.target = gate.target(sink);
+  private FileSink(Boundary boundary, String sink, Path path) throws IOException {
+    this.boundary = boundary;
+    this.exit = boundary.exit(sink);
     this.path = path;
     this.file = new SyncedFile(path);
   }
@@ -64,7 +65,7 @@ public final class FileSink implements Closeable {
    * records of up to 4,096 bytes.
    */
   public static FileSink open(Enforcer enforcer, String sink, Path path) throws IOException {
-    return new FileSink(enforcer.gate(), sink, path);
+    return new FileSink(enforcer.boundary(), sink, path);
   }
 
   /** Writes the text and a line feed in UTF-8. */
@@ -132,7 +133,7 @@ public final class FileSink implements Closeable {
         "%s is a pipe, which takes a record whole only up to %s bytes",
         path,
         MAX_PIPE_BYTES);
-    Zone zone = gate.zone();
+    Zone zone = boundary.zone();
     boolean interrupted = false;
     try {
       Denial denial;
@@ -159,10 +160,11 @@ public final class FileSink implements Closeable {
     FileChannel open = file.channel();
     FileChannel channel = open.isOpen() ? open : reopen();
     int start = record.position();
-    HandOver handOver = HandOver.begin(gate, zone, zone.label(), target, aborted -> abort(channel));
-    if (handOver.denial() != null) {
-      return handOver.denial();
+    Decision<HandOver> begun = exit.begin(zone, zone.label(), aborted -> abort(channel));
+    if (!(begun instanceof Decision.Allowed<HandOver> allowed)) {
+      return begun.denial();
     }
+    HandOver handOver = allowed.value();
     try (handOver;
         Pass pass = Pass.of(handOver)) {
       while (record.hasRemaining()) {

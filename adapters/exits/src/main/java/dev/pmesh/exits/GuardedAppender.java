@@ -8,15 +8,14 @@ import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import ch.qos.logback.core.spi.AppenderAttachable;
 import ch.qos.logback.core.spi.AppenderAttachableImpl;
 import com.google.common.collect.Iterators;
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Exit;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.LogbackEvents;
 import dev.pmesh.enforcer.exits.Pass;
-import dev.pmesh.protocol.audit.AuditEvent;
 import java.io.IOException;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +29,17 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
     implements AppenderAttachable<ILoggingEvent> {
   /** Static, since Logback makes its appenders itself, and again whenever it is reconfigured. */
-  private static volatile @Nullable Gate bound;
+  private static volatile @Nullable Boundary bound;
 
   private final AppenderAttachableImpl<ILoggingEvent> appenders = new AppenderAttachableImpl<>();
   private String sink = "";
-  private volatile @Nullable Peer peer;
+  private volatile @Nullable Log known;
+
+  private record Log(Boundary boundary, Exit exit) {}
 
   /** Gives every guarded appender its enforcer. Until then, all events are cut down. */
   public static void bind(Enforcer enforcer) {
-    bound = enforcer.gate();
+    bound = enforcer.boundary();
   }
 
   /** The destination in the policy. */
@@ -63,8 +64,12 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
 
   @Override
   protected void append(ILoggingEvent event) {
-    Peer log = peer();
-    Zone zone = Zone.find().orElseGet(() -> log == null ? null : observed(log.gate()));
+    Log log = log();
+    // Any thread may log, so this one is not left in a zone.
+    Zone zone =
+        Zone.find()
+            .orElseGet(
+                () -> log == null ? null : log.boundary.observedZone("an event for " + sink));
     if (zone == null || log == null) {
       withhold(event, zone == null ? "no zone" : "request " + zone.id() + ", no enforcer");
       return;
@@ -72,28 +77,17 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
     Zone from = LogbackEvents.sender(event, zone);
     try {
       if (Iterators.all(appenders.iteratorForAppenders(), GuardedAppender::endsInAFileStream)) {
-        HandOver handOver = log.restingHandOver(from, from.label(), HandOver::close);
-        handOver.require();
+        HandOver handOver = log.exit.beginResting(from, from.label(), HandOver::close).orThrow();
         try (handOver;
             Pass pass = Pass.of(handOver)) {
           appenders.appendLoopOnAppenders(event);
         }
       } else {
         Interruption.handOver(
-            log, from, from.label(), () -> appenders.appendLoopOnAppenders(event));
+            log.exit, from, from.label(), () -> appenders.appendLoopOnAppenders(event));
       }
     } catch (FlowException | IOException e) {
       withhold(event, "request " + zone.id() + ", " + e.getMessage());
-    }
-  }
-
-  /** Any thread may log, so this one is not left in a zone. */
-  private @Nullable Zone observed(Gate gate) {
-    try {
-      Zone zone = gate.open(Custody.ofResults(), AuditEvent.WORK_IN_NO_ZONE, null);
-      return gate.observeZoneless(zone, "an event for " + sink) ? zone : null;
-    } catch (FlowException unaudited) {
-      return null;
     }
   }
 
@@ -102,14 +96,14 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
     return appender instanceof ConsoleAppender || appender instanceof FileAppender;
   }
 
-  private @Nullable Peer peer() {
-    Peer known = peer;
-    Gate gate = bound;
-    if (gate != null && (known == null || known.gate() != gate)) {
-      known = Peer.end(gate, sink);
-      peer = known;
+  private @Nullable Log log() {
+    Log last = known;
+    Boundary boundary = bound;
+    if (boundary != null && (last == null || !last.boundary.equals(boundary))) {
+      last = new Log(boundary, boundary.exit(sink));
+      known = last;
     }
-    return known;
+    return last;
   }
 
   private void withhold(ILoggingEvent event, String why) {

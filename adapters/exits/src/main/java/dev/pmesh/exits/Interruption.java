@@ -2,6 +2,7 @@ package dev.pmesh.exits;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Exit;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.policy.Label;
@@ -37,24 +38,24 @@ public final class Interruption {
    *
    * @throws dev.pmesh.enforcer.FlowException if it is denied, or aborted before it was done
    */
-  public static void handOver(Peer peer, Zone zone, Label label, Write write) throws IOException {
-    run(peer, zone, label, write);
+  public static void handOver(Exit exit, Zone zone, Label label, Write write) throws IOException {
+    run(exit, zone, label, write);
   }
 
   /**
    * As {@link #handOver}, for a piece that is not the last. It also throws if the write was aborted
    * and ended all the same, as when the interrupt wakes it and it finds room.
    */
-  public static void handOverPiece(Peer peer, Zone zone, Label label, Write write)
+  public static void handOverPiece(Exit exit, Zone zone, Label label, Write write)
       throws IOException {
-    run(peer, zone, label, write).require();
+    run(exit, zone, label, write).require();
   }
 
   @CanIgnoreReturnValue
-  private static HandOver run(Peer peer, Zone zone, Label label, Write write) throws IOException {
+  private static HandOver run(Exit exit, Zone zone, Label label, Write write) throws IOException {
     Interruption interruption = new Interruption();
-    HandOver handOver = peer.handOver(zone, label, aborted -> interruption.interruptUntilDone());
-    handOver.require();
+    HandOver handOver =
+        exit.begin(zone, label, aborted -> interruption.interruptUntilDone()).orThrow();
     try (handOver;
         Pass pass = Pass.of(handOver)) {
       write.run();

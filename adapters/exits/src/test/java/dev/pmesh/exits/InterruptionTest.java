@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.adapter.Exit;
 import dev.pmesh.testkit.TestMesh;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.util.concurrent.Future;
@@ -17,7 +18,7 @@ class InterruptionTest {
   void aPieceThatWasAbortedFailsEvenIfItsWriteEnds() throws Exception {
     try (TestMesh mesh = TestMesh.start(GuardedProcess.policy("caller", "matchmaking"));
         Scope scope = mesh.enforcer("app").enter("faith")) {
-      Peer caller = new Peer(scope.zone().gate(), "caller", true);
+      Exit caller = scope.zone().boundary().plainLink("caller").exit();
       Interruption.handOverPiece(caller, scope.zone(), scope.zone().label(), () -> {});
       Interruption.Write endsWhenWoken =
           () -> {

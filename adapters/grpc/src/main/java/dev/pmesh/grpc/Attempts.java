@@ -2,10 +2,10 @@ package dev.pmesh.grpc;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Agent;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Attributes;
@@ -53,7 +53,7 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
   /** Checks a label that is about to be sent, and remembers it for later attempts. */
   synchronized @Nullable Denial send(Zone from, Label label) {
     PlainExit plain = exit;
-    Denial denied = plain == null ? peer().send(from, label) : plain.cover(from, label);
+    Denial denied = plain == null ? peer().send(from, label).denial() : plain.cover(from, label);
     if (denied == null) {
       zone = from;
       sent = sent.join(label);
@@ -103,14 +103,14 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
       return MIXED;
     }
     if (denial == null) {
-      denial = peer().refuseIfProxy(false);
+      denial = peer().refuseIfProxy(false).denial();
     }
     if (denial == null && toPlain != null) {
       headers.put(LabelHeader.CLIENT, "1");
       toPlain.use(connection);
       denial = toPlain.cover(requireNonNull(zone), sent);
     } else if (denial == null && starting != Thread.currentThread()) {
-      denial = peer().send(requireNonNull(zone), sent);
+      denial = peer().send(requireNonNull(zone), sent).denial();
     }
     if (hasLateMetadata) {
       coverLateMetadata(headers);
@@ -123,7 +123,7 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
   /** Checks and announces what has been read since the last check, and says if it may go. */
   synchronized boolean coverLateMetadata(Metadata headers) {
     Zone from = requireNonNull(zone);
-    Label label = from.label().join(Custody.current().label());
+    Label label = from.label().join(Agent.heldByThisThread());
     if (denial == null && !sent.covers(label)) {
       denial = send(from, label);
       announced = sent;
@@ -177,7 +177,7 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
     return denial != null || status.isOk() ? denial : plain.aborted();
   }
 
-  Peer peer() {
+  Link peer() {
     return guard.peer(getAsBoolean());
   }
 

@@ -1,8 +1,8 @@
 package dev.pmesh.grpc;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Agent;
 import io.grpc.Context;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,7 @@ final class Cancellation implements Context.CancellationListener {
 
   /** Call on the thread that gives a reason, before gRPC has it. */
   void labelReason() {
-    Custody giver = Custody.current();
-    zone.join(giver.hasZone() ? giver.label() : giver.label().join(Custody.ofPast()), ORIGIN);
+    zone.join(Agent.ofThisThreadsVariables(), ORIGIN);
   }
 
   @Override

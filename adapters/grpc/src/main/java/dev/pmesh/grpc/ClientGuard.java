@@ -1,7 +1,7 @@
 package dev.pmesh.grpc;
 
-import dev.pmesh.enforcer.Gate;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Link;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -20,8 +20,8 @@ final class ClientGuard implements ClientInterceptor {
 
   private static final int MAX_METHODS_KEPT = 1000;
 
-  private final Peer guarded;
-  private final Peer plain;
+  private final Link guarded;
+  private final Link plain;
 
   // gRPC keeps a method's encoded name with its descriptor, so the descriptors are reused.
   private final Map<String, WireMethod> wireMethods = new ConcurrentHashMap<>();
@@ -29,12 +29,12 @@ final class ClientGuard implements ClientInterceptor {
   private record WireMethod(
       MethodDescriptor<?, ?> given, MethodDescriptor<Outgoing, Incoming> wire) {}
 
-  ClientGuard(Gate gate, String service) {
-    this(new Peer(gate, service, true));
+  ClientGuard(Boundary boundary, String service) {
+    this(boundary.plainLink(service));
   }
 
-  ClientGuard(Peer plain) {
-    this.guarded = new Peer(plain.gate(), plain.name(), false);
+  ClientGuard(Link plain) {
+    this.guarded = plain.boundary().link(plain.name());
     this.plain = plain;
   }
 
@@ -44,7 +44,7 @@ final class ClientGuard implements ClientInterceptor {
     return new GuardedClientCall<>(this, method, options, next);
   }
 
-  Peer peer(boolean hasNoEnforcer) {
+  Link peer(boolean hasNoEnforcer) {
     return hasNoEnforcer ? plain : guarded;
   }
 

@@ -6,8 +6,8 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.enforcer.internal.carry.Errand;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Agent;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.exits.Readers;
 import dev.pmesh.policy.Label;
 import io.grpc.CallOptions;
@@ -61,7 +61,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   private final AtomicInteger wanted = new AtomicInteger();
 
   /** Lasts until the application has heard of the call's end, since its callbacks may send. */
-  private final @Nullable Errand errand;
+  private final @Nullable Runnable ended;
 
   private boolean accepted;
   private boolean single;
@@ -82,7 +82,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
         zone == null || method.getType().serverSendsOneMessage() ? null : new Readers(zone);
     this.blocking = readers != null && FetchedMessage.isKeptBy(options);
     // A blocking stub has no callbacks, and never hears of the end of a stream that is left unread.
-    this.errand = FetchedMessage.isKeptBy(options) ? null : Errand.begin(zone, this);
+    this.ended = FetchedMessage.isKeptBy(options) ? null : Agent.workGoesOn(zone, this);
   }
 
   /** A blocking stub asks for one more each time it gives out a message, on the reader's thread. */
@@ -103,13 +103,17 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     wanted.addAndGet(more);
   }
 
+  @Nullable Zone zoneOrNull() {
+    return zone;
+  }
+
   Zone zone() {
     return requireNonNull(zone);
   }
 
   @Override
   public void onHeaders(Metadata headers) {
-    Denial proxy = attempts.peer().refuseIfProxy(headers.containsKey(LabelHeader.SERVER));
+    Denial proxy = attempts.peer().refuseIfProxy(headers.containsKey(LabelHeader.SERVER)).denial();
     if (proxy != null) {
       call.stop(proxy);
     } else if (method.getType().serverSendsOneMessage()
@@ -127,7 +131,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   public void onMessage(Incoming envelope) {
     try (envelope) {
       boolean waits = blocking && wanted.decrementAndGet() == 0;
-      FetchedMessage kept = waits ? new FetchedMessage(attempts.peer().gate(), envelope) : null;
+      FetchedMessage kept = waits ? new FetchedMessage(attempts.peer().boundary(), envelope) : null;
       if (!accept(kept != null ? kept : envelope)) {
         return;
       }
@@ -157,7 +161,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
       closeWhenSettled(denial);
       return;
     }
-    Peer peer = attempts.peer();
+    Link peer = attempts.peer();
     FlowException reported = status.isOk() || peer.plain() ? null : Outcomes.read(trailers);
     boolean noTrailers = trailers.keys().isEmpty();
     if (reported != null) {
@@ -183,12 +187,13 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     return !accepted || !attempts.peer().plain();
   }
 
-  private void closeLabelled(Peer peer, Status status, Metadata trailers) {
-    Denial proxy = peer.refuseIfProxy(trailers.containsKey(LabelHeader.SERVER));
+  private void closeLabelled(Link peer, Status status, Metadata trailers) {
+    Denial proxy = peer.refuseIfProxy(trailers.containsKey(LabelHeader.SERVER)).denial();
     Denial denial =
         proxy != null
             ? proxy
-            : peer.receive(zone(), name(), () -> LabelHeader.TRAILERS.take(trailers, peer, name()));
+            : peer.receive(zone(), name(), () -> LabelHeader.TRAILERS.take(trailers, peer, name()))
+                .denial();
     if (denial != null) {
       closeWhenSettled(denial);
       return;
@@ -224,7 +229,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     if (attempts.denial() != null) {
       return false;
     }
-    Denial denial = attempts.peer().receive(zone(), name(), sealed);
+    Denial denial = attempts.peer().receive(zone(), name(), sealed).denial();
     if (denial != null) {
       call.stop(denial);
     }
@@ -245,7 +250,9 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     try (Scope scope = enter()) {
       application.onClose(shown, trailers);
     } finally {
-      Errand.end(errand);
+      if (ended != null) {
+        ended.run();
+      }
     }
   }
 

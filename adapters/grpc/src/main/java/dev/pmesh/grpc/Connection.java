@@ -1,10 +1,10 @@
 package dev.pmesh.grpc;
 
+import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.enforcer.exits.Outlet;
-import dev.pmesh.enforcer.internal.carry.JavaAgent;
-import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.tls.Transports;
 import io.grpc.Attributes;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
@@ -46,8 +46,8 @@ final class Connection {
 
   private Connection(Channel channel) {
     this.channel = channel;
-    Revoked.closeWithItsEngine(channel);
-    this.timed = JavaAgent.isAbsent() ? new TimedWrites() : null;
+    Transports.closeIfRevoked(channel);
+    this.timed = Agent.isAbsent() ? new TimedWrites() : null;
     if (timed != null) {
       channel.pipeline().addFirst(timed);
       outlet = timed.outlet;

@@ -1,10 +1,8 @@
 package dev.pmesh.grpc;
 
-import static dev.pmesh.protocol.internal.link.EventLoops.group;
-import static dev.pmesh.protocol.internal.link.EventLoops.socketType;
-
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.exits.EventLoops;
+import dev.pmesh.protocol.tls.Transports;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
@@ -44,7 +42,7 @@ public final class EventLoop implements AutoCloseable {
   /** A server's connections are dealt out over the threads, so callers need at least as many. */
   public EventLoop(int count) {
     Preconditions.checkArgument(count > 0, "an event loop needs a thread, not %s", count);
-    group = group(count, "event-loop");
+    group = Transports.eventLoops(count, "event-loop");
     for (EventExecutor thread : group) {
       thread.execute(EventLoops::addThisThread);
       threads.add((EventLoopGroup) thread);
@@ -87,7 +85,7 @@ public final class EventLoop implements AutoCloseable {
     EventLoopGroup loop = threads.get(thread);
     return channel
         .eventLoopGroup(loop)
-        .channelType(socketType())
+        .channelType(Transports.socketType())
         .executor(callback -> runOn(loop.next(), callback));
   }
 

@@ -1,7 +1,7 @@
 package dev.pmesh.grpc;
 
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import io.grpc.CallOptions;
@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The label of a message that waits in a blocking stub, and the policy that let it in. */
 final class FetchedMessage implements Supplier<@Nullable Label> {
-  private final Gate gate;
+  private final Boundary boundary;
   private final Supplier<@Nullable Label> envelope;
   private final @Nullable Policy checkedUnder;
   private @Nullable Label label;
 
   /** Make it before the message's check. */
-  FetchedMessage(Gate gate, Supplier<@Nullable Label> envelope) {
-    this.gate = gate;
+  FetchedMessage(Boundary boundary, Supplier<@Nullable Label> envelope) {
+    this.boundary = boundary;
     this.envelope = envelope;
-    this.checkedUnder = held(gate);
+    this.checkedUnder = held(boundary);
   }
 
   static boolean isKeptBy(CallOptions stub) {
@@ -37,13 +37,13 @@ final class FetchedMessage implements Supplier<@Nullable Label> {
   }
 
   boolean needsAnotherCheck() {
-    Policy now = held(gate);
+    Policy now = held(boundary);
     return now == null || checkedUnder == null || now.edition() != checkedUnder.edition();
   }
 
-  private static @Nullable Policy held(Gate gate) {
+  private static @Nullable Policy held(Boundary boundary) {
     try {
-      return gate.policy();
+      return boundary.policy();
     } catch (RefusedException noLease) {
       return null;
     }

@@ -6,7 +6,7 @@ import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import io.grpc.Attributes;
 import io.grpc.CallCredentials;
@@ -56,7 +56,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
     this.attempts = new Attempts(guard, method.getFullMethodName(), hasLateMetadata);
     CallOptions watched =
         hasLateMetadata
-            ? Tracers.guard(options, () -> responses().zone())
+            ? Tracers.guard(options, () -> responses == null ? null : responses.zoneOrNull())
                 .withStreamTracerFactory(new LateMetadata(attempts, this::stopSoon))
             : options;
     this.wire =
@@ -69,7 +69,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public synchronized void start(Listener<R> listener, Metadata headers) {
     Preconditions.checkState(responses == null, "already started");
-    Zone zone = guard.peer(false).gate().zoneOrNull();
+    Zone zone = guard.peer(false).boundary().zoneOrNull();
     responses = new ClientListener<>(this, attempts, method, listener, zone, options);
     if (zone == null) {
       refuseForNoZone();
@@ -111,7 +111,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
       if (over) {
         return;
       }
-      Zone zone = Peer.sendingZone(responses().zone());
+      Zone zone = Link.sendingZone(responses().zone());
       if (zone == null) {
         refuseForNoZone();
         return;
@@ -144,7 +144,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
 
   /** When a stream ends tells something about all that its sender has read. */
   private void labelTheEnd() {
-    Zone zone = Peer.sendingZone(responses().zone());
+    Zone zone = Link.sendingZone(responses().zone());
     if (zone == null) {
       refuseForNoZone();
       return;
@@ -158,7 +158,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   private void refuseForNoZone() {
-    stop(guard.peer(false).gate().refuse(RefusedException.Reason.NO_ZONE));
+    stop(guard.peer(false).boundary().refuse(RefusedException.Reason.NO_ZONE));
   }
 
   private boolean allowed(Zone zone, Label label) {

@@ -4,7 +4,7 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class GuardedServerCall<Q, R> extends ServerCall<Q, R> {
   private final ServerCall<Incoming, Outgoing> wire;
   private final MethodDescriptor<Q, R> method;
-  private final Peer caller;
+  private final Link caller;
   private final Zone zone;
   private final ServerListener<Q, R> requests;
   private final @Nullable PlainExit exit;
@@ -39,7 +39,7 @@ final class GuardedServerCall<Q, R> extends ServerCall<Q, R> {
   GuardedServerCall(
       ServerCall<Incoming, Outgoing> wire,
       MethodDescriptor<Q, R> method,
-      Peer caller,
+      Link caller,
       Zone zone,
       ServerListener<Q, R> requests) {
     this.wire = wire;
@@ -132,15 +132,15 @@ final class GuardedServerCall<Q, R> extends ServerCall<Q, R> {
 
   /** The zone that this thread sends in. If it has none, the call ends with a refusal. */
   private @Nullable Zone sendingZone() {
-    Zone from = Peer.sendingZone(zone);
+    Zone from = Link.sendingZone(zone);
     if (from == null) {
-      stop(caller.gate().refuse(RefusedException.Reason.NO_ZONE));
+      stop(caller.boundary().refuse(RefusedException.Reason.NO_ZONE));
     }
     return from;
   }
 
   private boolean allowed(Zone from, Label label) {
-    Denial denial = exit == null ? caller.send(from, label) : exit.cover(from, label);
+    Denial denial = exit == null ? caller.send(from, label).denial() : exit.cover(from, label);
     if (denial != null) {
       stop(denial);
     }

@@ -1,7 +1,7 @@
 package dev.pmesh.grpc;
 
 import com.google.common.io.ByteStreams;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import io.grpc.Detachable;
@@ -105,7 +105,7 @@ abstract class Incoming implements AutoCloseable, Supplier<@Nullable Label> {
   }
 
   /** The message, once it is accepted. Unless the peer is plain, that has read its label. */
-  final InputStream message(Peer from) {
+  final InputStream message(Link from) {
     return from.plain() ? stream(0, size) : stream(payloadStart, size - Outgoing.CHECKSUM_BYTES);
   }
 

@@ -3,7 +3,7 @@ package dev.pmesh.grpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pmesh.enforcer.Seal;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import io.grpc.Metadata;
@@ -36,14 +36,14 @@ enum LabelHeader {
    * Whether one message follows this metadata, for a proxy that does not know the method's type.
    * Only a stream's metadata needs a label of its own.
    */
-  static boolean opensSingle(MethodDescriptor<?, ?> method, Peer from, Metadata metadata) {
+  static boolean opensSingle(MethodDescriptor<?, ?> method, Link from, Metadata metadata) {
     return method.getType() == MethodDescriptor.MethodType.UNKNOWN
         && !from.plain()
         && !metadata.containsKey(KEY);
   }
 
-  void put(Metadata metadata, Label label, Peer to, String method) {
-    metadata.put(KEY, Seal.seal(label, place(to.gate().self().name(), to.name(), method)));
+  void put(Metadata metadata, Label label, Link to, String method) {
+    metadata.put(KEY, Seal.seal(label, place(to.boundary().service(), to.name(), method)));
   }
 
   /**
@@ -51,7 +51,7 @@ enum LabelHeader {
    *
    * @throws LabelFormatException if it is damaged or there are several
    */
-  @Nullable Label take(Metadata metadata, Peer from, String method) {
+  @Nullable Label take(Metadata metadata, Link from, String method) {
     Iterable<byte[]> values = metadata.removeAll(KEY);
     if (values == null) {
       return null;
@@ -61,7 +61,7 @@ enum LabelHeader {
     if (seals.hasNext()) {
       throw new LabelFormatException("there are several label headers");
     }
-    return Seal.open(seal, place(from.name(), from.gate().self().name(), method));
+    return Seal.open(seal, place(from.name(), from.boundary().service(), method));
   }
 
   private byte[] place(String from, String to, String method) {

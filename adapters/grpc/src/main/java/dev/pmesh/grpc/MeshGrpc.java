@@ -38,14 +38,14 @@ public final class MeshGrpc {
   public static NettyChannelBuilder channelBuilder(
       Enforcer enforcer, String service, List<String> addresses) {
     return GrpcTls.own(Fleet.channelBuilder(enforcer.credentials(), service, addresses))
-        .intercept(new ClientGuard(enforcer.gate(), service));
+        .intercept(new ClientGuard(enforcer.boundary(), service));
   }
 
   /** As {@link #channelBuilder}, for a gRPC target such as {@code dns:///ranker:8443}. */
   public static NettyChannelBuilder targetBuilder(
       Enforcer enforcer, String service, String target) {
     return GrpcTls.own(Fleet.targetBuilder(enforcer.credentials(), service, target))
-        .intercept(new ClientGuard(enforcer.gate(), service));
+        .intercept(new ClientGuard(enforcer.boundary(), service));
   }
 
   /** A server whose handlers each run in the zone of their call. */

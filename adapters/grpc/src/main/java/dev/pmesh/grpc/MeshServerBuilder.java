@@ -1,7 +1,7 @@
 package dev.pmesh.grpc;
 
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.protocol.tls.GrpcTls;
 import io.grpc.Attributes;
 import io.grpc.BindableService;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * and every interceptor but {@link Admission}, whatever the order of the calls on this builder.
  */
 public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerBuilder> {
-  private static final Attributes.Key<Peer> CALLER = Attributes.Key.create("pmesh-caller");
+  private static final Attributes.Key<Link> CALLER = Attributes.Key.create("pmesh-caller");
 
   private final NettyServerBuilder netty;
   private final List<ServerServiceDefinition> services = new ArrayList<>();
@@ -51,7 +51,7 @@ public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerB
         new ServerTransportFilter() {
           @Override
           public Attributes transportReady(Attributes transport) {
-            Peer caller = Peer.of(enforcer.gate(), GrpcTls.peer(transport));
+            Link caller = enforcer.boundary().link(GrpcTls.peer(transport));
             return caller == null ? transport : transport.toBuilder().set(CALLER, caller).build();
           }
         });
@@ -156,11 +156,11 @@ public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerB
   static <Q, R> ServerMethodDefinition<Incoming, Outgoing> guard(
       MethodDescriptor<Q, R> method,
       ServerCallHandler<Q, R> handler,
-      BiFunction<Attributes, Metadata, @Nullable Peer> callers) {
+      BiFunction<Attributes, Metadata, @Nullable Link> callers) {
     return ServerMethodDefinition.create(
         method.toBuilder(Incoming.MARSHALLER, Outgoing.MARSHALLER).build(),
         (call, headers) -> {
-          Peer caller = callers.apply(call.getAttributes(), headers);
+          Link caller = callers.apply(call.getAttributes(), headers);
           if (caller == null) {
             call.close(
                 Status.UNAUTHENTICATED.withDescription("only services and plain peers may call"),

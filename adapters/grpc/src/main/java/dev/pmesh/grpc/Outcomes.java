@@ -2,7 +2,7 @@ package dev.pmesh.grpc;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +30,17 @@ final class Outcomes {
   static Metadata trailers(FlowException outcome) {
     Metadata trailers = new Metadata();
     if (outcome instanceof BlockedException) {
-      trailers.put(BLOCKED, Peer.token(outcome));
+      trailers.put(BLOCKED, Link.token(outcome));
       trailers.put(PUSHBACK, "-1");
     } else {
-      trailers.put(REFUSED, Peer.token(outcome));
+      trailers.put(REFUSED, Link.token(outcome));
     }
     return trailers;
   }
 
   /** The outcome that a peer sent, if it did. */
   static @Nullable FlowException read(Metadata trailers) {
-    return Peer.outcome(trailers.get(BLOCKED), trailers.get(REFUSED));
+    return Link.outcome(trailers.get(BLOCKED), trailers.get(REFUSED));
   }
 
   /** The outcome that a handler's error merely passes on. An error it chose itself is its own. */

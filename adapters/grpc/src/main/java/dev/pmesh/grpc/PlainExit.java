@@ -3,8 +3,9 @@ package dev.pmesh.grpc;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.exits.HandOver;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * and has its timer only while the socket is written.
  */
 final class PlainExit {
-  private final Peer peer;
+  private final Link peer;
 
   /** More than one only if a client retries or hedges. */
   private final Set<Connection> connections = new HashSet<>();
 
   private @Nullable HandOver handOver;
+  private @Nullable Denial deniedAtStart;
   private boolean finished;
 
-  PlainExit(Peer peer) {
+  PlainExit(Link peer) {
     this.peer = peer;
   }
 
@@ -39,12 +41,20 @@ final class PlainExit {
   /** Checks a label, and widens the hand-over to it. Earlier bytes may still be queued. */
   synchronized @Nullable Denial cover(Zone zone, Label label) {
     if (handOver != null) {
-      return peer.widen(handOver, zone, label);
+      return handOver.widen(zone, label).denial();
+    }
+    if (deniedAtStart != null) {
+      return deniedAtStart;
     }
     if (finished) {
-      return peer.gate().refuse(RefusedException.Reason.PEER);
+      return peer.boundary().refuse(RefusedException.Reason.PEER);
     }
-    handOver = peer.restingHandOver(zone, label, this::abort);
+    Decision<HandOver> begun = peer.exit().beginResting(zone, label, this::abort);
+    if (!(begun instanceof Decision.Allowed<HandOver> allowed)) {
+      deniedAtStart = begun.denial();
+      return deniedAtStart;
+    }
+    handOver = allowed.value();
     for (Connection connection : connections) {
       handOver.leavesBy(connection.outlet());
     }
@@ -53,7 +63,7 @@ final class PlainExit {
 
   /** Why the hand-over was denied or the connection cut, if it was. */
   synchronized @Nullable Denial aborted() {
-    return handOver == null ? null : handOver.denial();
+    return handOver == null ? deniedAtStart : handOver.denial();
   }
 
   /** Ends the hand-over when gRPC has reported the call's last byte as written. */

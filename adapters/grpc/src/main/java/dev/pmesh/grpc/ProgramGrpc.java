@@ -1,6 +1,6 @@
 package dev.pmesh.grpc;
 
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.protocol.tls.GrpcTls;
 import io.grpc.Attributes;
 import io.grpc.ClientInterceptor;
@@ -15,13 +15,13 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For a sidecar: calls to and from {@linkplain Peer#program its program}, on loopback with no TLS.
- * They are guarded like those of any plain peer.
+ * For a sidecar: calls to and from {@linkplain dev.pmesh.enforcer.adapter.Boundary#programLink its
+ * program}, on loopback with no TLS. They are guarded like those of any plain peer.
  */
 public final class ProgramGrpc {
   private ProgramGrpc() {}
 
-  /** A channel whose calls must each go through a {@link #guard(Peer)}. */
+  /** A channel whose calls must each go through a {@link #guard(Link)}. */
   public static NettyChannelBuilder channel(InetSocketAddress program) {
     return GrpcTls.own(
         NettyChannelBuilder.forAddress(
@@ -38,7 +38,7 @@ public final class ProgramGrpc {
             address, Connection.expose(InsecureServerCredentials.create())));
   }
 
-  public static ClientInterceptor guard(Peer program) {
+  public static ClientInterceptor guard(Link program) {
     return new ClientGuard(program);
   }
 
@@ -49,7 +49,7 @@ public final class ProgramGrpc {
    */
   public static <Q, R> ServerMethodDefinition<?, ?> guard(
       ServerMethodDefinition<Q, R> method,
-      BiFunction<Attributes, Metadata, @Nullable Peer> callers) {
+      BiFunction<Attributes, Metadata, @Nullable Link> callers) {
     return MeshServerBuilder.guard(
         method.getMethodDescriptor(), method.getServerCallHandler(), callers);
   }

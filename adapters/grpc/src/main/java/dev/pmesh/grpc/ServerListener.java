@@ -8,9 +8,9 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Agent;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.tracing.Arrivals;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -37,7 +37,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
   private final Metadata headers;
   private final MethodDescriptor<Q, R> method;
   private final ServerCallHandler<Q, R> handler;
-  private final Peer caller;
+  private final Link caller;
   private final Zone zone;
   private final boolean single;
   private final GuardedServerCall<Q, R> replies;
@@ -59,7 +59,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
       Metadata headers,
       MethodDescriptor<Q, R> method,
       ServerCallHandler<Q, R> handler,
-      Peer caller) {
+      Link caller) {
     this.wire = wire;
     this.headers = headers;
     this.method = method;
@@ -68,7 +68,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
     this.single =
         method.getType().clientSendsOneMessage()
             || LabelHeader.opensSingle(method, caller, headers);
-    this.zone = caller.gate().open(Label.PUBLIC, caller.name(), null);
+    this.zone = caller.boundary().open(Label.PUBLIC, caller.name());
     this.replies = new GuardedServerCall<>(wire, method, caller, zone, this);
   }
 
@@ -80,7 +80,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
   void start() {
     if (caller.plain() && headers.containsKey(LabelHeader.CLIENT)) {
       // A proxy has ended TLS, and the reply would be checked against it and not its caller.
-      replies.stop(caller.gate().refuse(RefusedException.Reason.UNTRACEABLE));
+      replies.stop(caller.boundary().refuse(RefusedException.Reason.UNTRACEABLE));
     } else if (single) {
       // One more than is allowed, to notice a second.
       wire.request(2);
@@ -209,8 +209,8 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
     if (!live()) {
       return false;
     }
-    Denial denial = caller.receive(zone, name(), sealed);
-    Arrivals.serveIn(denial == null ? zone : null);
+    Denial denial = caller.receive(zone, name(), sealed).denial();
+    Agent.serveArrivalIn(denial == null ? zone : null);
     if (denial != null) {
       replies.stop(denial);
     }

@@ -1,5 +1,8 @@
 package dev.pmesh.grpc;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import io.grpc.Attributes;
@@ -10,10 +13,14 @@ import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * gRPC calls stream tracers on its own threads, in no zone and before any check. So they are shown
@@ -56,20 +63,12 @@ final class Tracers {
 
   /** A client's tracer may read and add to the headers that go out, and does so as their caller. */
   static ClientStreamTracer.Factory guard(
-      ClientStreamTracer.Factory factory, Supplier<Zone> caller) {
-    return new ClientStreamTracer.Factory() {
-      @Override
-      public ClientStreamTracer newClientStreamTracer(
-          ClientStreamTracer.StreamInfo info, Metadata headers) {
-        try (Scope scope = caller.get().bind()) {
-          return new OfClient(factory.newClientStreamTracer(info, headers), scope.zone());
-        }
-      }
-    };
+      ClientStreamTracer.Factory factory, Supplier<@Nullable Zone> caller) {
+    return new OfCall(factory, caller);
   }
 
   /** gRPC can add a factory to options, but not replace one. So this changes a private copy. */
-  static CallOptions guard(CallOptions options, Supplier<Zone> caller) {
+  static CallOptions guard(CallOptions options, Supplier<@Nullable Zone> caller) {
     if (options.getStreamTracerFactories().isEmpty()) {
       return options;
     }
@@ -96,6 +95,81 @@ final class Tracers {
     }
   }
 
+  /** The methods by which gRPC 1.86 tells of a call that waits. Earlier ones never call these. */
+  private record Delays(Class<?> declarer) {
+    static final Delays OF_A_CALL = new Delays(ClientStreamTracer.Factory.class);
+    static final Delays OF_AN_ATTEMPT = new Delays(ClientStreamTracer.class);
+
+    void start(Object tracer, String type, String reason) {
+      call(tracer, "recordDelayStart", type, reason);
+    }
+
+    void change(Object tracer, String type, String reason) {
+      call(tracer, "recordDelayReasonChanged", type, reason);
+    }
+
+    void end(Object tracer, String type) {
+      call(tracer, "recordDelayEnd", type);
+    }
+
+    private void call(Object tracer, String name, Object... texts) {
+      Class<?>[] types = new Class<?>[texts.length];
+      Arrays.fill(types, String.class);
+      try {
+        declarer.getMethod(name, types).invoke(tracer, texts);
+      } catch (InvocationTargetException e) {
+        Throwables.throwIfUnchecked(e.getCause());
+        throw new UndeclaredThrowableException(e.getCause());
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError(e.getMessage(), e);
+      }
+    }
+  }
+
+  @SuppressWarnings({"UnusedMethod", "EffectivelyPrivate"}) // See Delays.
+  private static final class OfCall extends ClientStreamTracer.Factory {
+    private final ClientStreamTracer.Factory own;
+    private final Supplier<@Nullable Zone> caller;
+
+    OfCall(ClientStreamTracer.Factory own, Supplier<@Nullable Zone> caller) {
+      this.own = own;
+      this.caller = caller;
+    }
+
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo info, Metadata headers) {
+      try (Scope scope = requireNonNull(caller.get()).bind()) {
+        return new OfClient(own.newClientStreamTracer(info, headers), scope.zone());
+      }
+    }
+
+    /** A call may begin to wait before it is started, when it has no zone yet. */
+    private @Nullable Scope bindCaller() {
+      Zone zone = caller.get();
+      return zone == null ? null : zone.bind();
+    }
+
+    public void recordDelayStart(String type, String reason) {
+      try (Scope scope = bindCaller()) {
+        Delays.OF_A_CALL.start(own, type, reason);
+      }
+    }
+
+    public void recordDelayReasonChanged(String type, String reason) {
+      try (Scope scope = bindCaller()) {
+        Delays.OF_A_CALL.change(own, type, reason);
+      }
+    }
+
+    public void recordDelayEnd(String type) {
+      try (Scope scope = bindCaller()) {
+        Delays.OF_A_CALL.end(own, type);
+      }
+    }
+  }
+
+  @SuppressWarnings({"UnusedMethod", "EffectivelyPrivate"}) // See Delays.
   private static final class OfClient extends ClientStreamTracer {
     private final ClientStreamTracer own;
     private final Zone caller;
@@ -185,6 +259,20 @@ final class Tracers {
     @Override
     public void recordAttemptDelayEnd() {
       asCaller(() -> own.recordAttemptDelayEnd());
+    }
+
+    // From gRPC 1.86 on, these override the methods that replace the three above.
+
+    public void recordDelayStart(String type, String reason) {
+      asCaller(() -> Delays.OF_AN_ATTEMPT.start(own, type, reason));
+    }
+
+    public void recordDelayReasonChanged(String type, String reason) {
+      asCaller(() -> Delays.OF_AN_ATTEMPT.change(own, type, reason));
+    }
+
+    public void recordDelayEnd(String type) {
+      asCaller(() -> Delays.OF_AN_ATTEMPT.end(own, type));
     }
 
     @Override

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.Mutations;
 import io.grpc.CallOptions;
@@ -21,8 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EnvelopeTest extends MeshFixture {
-  private final Peer guarded = new Peer(profiles.gate(), "ads", false);
-  private final Peer plain = new Peer(profiles.gate(), "banner", true);
+  private final Link guarded = profiles.boundary().link("ads");
+  private final Link plain = profiles.boundary().plainLink("banner");
 
   private static Incoming read(byte[] bytes) {
     return Incoming.MARSHALLER.parse(new ByteArrayInputStream(bytes));
@@ -72,7 +72,7 @@ class EnvelopeTest extends MeshFixture {
   @Test
   void noChangeToAHeaderGivesALabel() {
     Metadata sent = new Metadata();
-    LabelHeader.REQUEST.put(sent, religion, new Peer(ads.gate(), "profiles", false), "test/a");
+    LabelHeader.REQUEST.put(sent, religion, ads.boundary().link("profiles"), "test/a");
     byte[] seal = sent.get(LabelHeader.KEY);
     assertThat(take(seal, LabelHeader.REQUEST, "test/a")).isEqualTo(religion);
     assertThat(take(seal, LabelHeader.REQUEST, "test/b")).isNull();

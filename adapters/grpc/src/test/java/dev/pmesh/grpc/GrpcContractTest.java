@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.HopContract;
 import io.grpc.CallOptions;
@@ -132,7 +132,7 @@ class GrpcContractTest extends HopContract {
     }
     Metadata headers = new Metadata();
     if (fault == Fault.DOUBLED) {
-      Peer peer = new Peer(sender.gate(), to, false);
+      Link peer = sender.boundary().link(to);
       LabelHeader.REQUEST.put(headers, religion(), peer, Rig.BIDI.getFullMethodName());
       LabelHeader.REQUEST.put(headers, Label.PUBLIC, peer, Rig.BIDI.getFullMethodName());
     }

@@ -1,6 +1,5 @@
 package dev.pmesh.http;
 
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -34,13 +33,11 @@ final class Exchange<T> {
   /** With {@code mayBlock}, the work stays on this thread where it can, which saves a hand-off. */
   CompletableFuture<HttpResponse<T>> run(HttpRequest request, boolean mayBlock) {
     String origin = Route.origin(request.uri());
-    Gate gate = client.gate();
     Route route;
     try {
       route = client.route(origin, zone);
       if (route == null) {
-        return Leg.failure(
-            gate.reject(gate.self().name(), origin, "unknown destination", zone.id()));
+        return Leg.failure(client.boundary().rejectUnknown(zone, origin));
       }
       client.vet(request.uri());
     } catch (RuntimeException refused) {

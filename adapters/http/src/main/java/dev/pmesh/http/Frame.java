@@ -7,7 +7,7 @@ import com.google.common.primitives.Bytes;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Seal;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ final class Frame {
 
   static byte[] stop(FlowException outcome) {
     byte kind = outcome instanceof BlockedException ? BLOCKED : REFUSED;
-    return encode(kind, Label.PUBLIC, Peer.token(outcome).getBytes(UTF_8));
+    return encode(kind, Label.PUBLIC, Link.token(outcome).getBytes(UTF_8));
   }
 
   private static byte[] encode(byte kind, Label label, byte[] payload) {
@@ -90,7 +90,7 @@ final class Frame {
       return null;
     }
     String token = new String(payload, UTF_8);
-    return kind == BLOCKED ? Peer.outcome(token, null) : Peer.outcome(null, token);
+    return kind == BLOCKED ? Link.outcome(token, null) : Link.outcome(null, token);
   }
 
   boolean last() {

@@ -1,10 +1,9 @@
 package dev.pmesh.http;
 
-import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Agent;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ServletException;
@@ -119,10 +118,10 @@ final class GuardedRequest extends HttpServletRequestWrapper {
 
   /** A body without frames has the headers' label, and may still be coming after a tightening. */
   private void checkAgain() {
-    Peer caller = reply.caller();
-    long edition = caller.gate().policy().edition();
+    Link caller = reply.caller();
+    long edition = caller.boundary().policy().edition();
     if (edition != checkedEdition) {
-      Denial.requireNone(caller.receive(reply.zone(), getMethod(), () -> admitted));
+      caller.receive(reply.zone(), getMethod(), () -> admitted).orThrow();
       checkedEdition = edition;
     }
   }
@@ -130,11 +129,11 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   /** What the request's own zone covers needs no record, as every reader gains that label. */
   @Override
   public void setAttribute(String name, @Nullable Object value) {
-    Label label = Custody.ofResults();
+    Label label = Agent.ofThisThreadsResults();
     if (value != null && !(value instanceof Sealed)) {
       if (!reply.zone().label().covers(label)) {
         reply.attributeLabels().merge(name, label, Label::join);
-      } else if (Custody.peekZone() != reply.zone()) {
+      } else if (!Agent.isInZone(reply.zone())) {
         // It may have the label only from its own writes, and must now count it as learnt.
         reply.zone().join(label, ATTRIBUTE);
       }
@@ -168,13 +167,13 @@ final class GuardedRequest extends HttpServletRequestWrapper {
 
   @Override
   public HttpSession getSession() {
-    return GuardedSession.of(super.getSession(), reply.caller().gate());
+    return GuardedSession.of(super.getSession(), reply.caller().boundary());
   }
 
   @Override
   public @Nullable HttpSession getSession(boolean create) {
     HttpSession session = super.getSession(create);
-    return session == null ? null : GuardedSession.of(session, reply.caller().gate());
+    return session == null ? null : GuardedSession.of(session, reply.caller().boundary());
   }
 
   @Override

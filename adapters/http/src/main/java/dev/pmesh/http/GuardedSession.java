@@ -1,7 +1,7 @@
 package dev.pmesh.http;
 
 import com.google.common.collect.MapMaker;
-import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.adapter.Boundary;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpSession;
 import java.util.Enumeration;
@@ -9,16 +9,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A session that keeps its {@link SessionLabels}, from a manager that the agent does not know. */
-record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
+record GuardedSession(HttpSession container, Boundary boundary) implements HttpSession {
   /** Code that locks a session must get the same object as all others that do. */
   private static final Map<HttpSession, HttpSession> IN_USE =
       new MapMaker().weakKeys().weakValues().makeMap();
 
-  static HttpSession of(HttpSession container, Gate gate) {
-    SessionLabels.serve(container, gate);
+  static HttpSession of(HttpSession container, Boundary boundary) {
+    SessionLabels.serve(container, boundary);
     return container.getClass().getName().equals(TomcatSessions.FACADE)
         ? container
-        : IN_USE.computeIfAbsent(container, first -> new GuardedSession(first, gate));
+        : IN_USE.computeIfAbsent(container, first -> new GuardedSession(first, boundary));
   }
 
   @Override
@@ -48,7 +48,7 @@ record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
   @Override
   public Accessor getAccessor() {
     Accessor accessor = container.getAccessor();
-    return use -> accessor.access(session -> use.accept(of(session, gate)));
+    return use -> accessor.access(session -> use.accept(of(session, boundary)));
   }
 
   @Override

@@ -1,13 +1,11 @@
 package dev.pmesh.http;
 
-import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.RequestSources;
@@ -45,12 +43,12 @@ final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
    *
    * @param fromThePublic nothing else says what such a caller sends, so its path must be listed
    */
-  @Nullable FlowException admit(RequestInput sent, Peer caller, Zone zone, boolean fromThePublic) {
+  @Nullable FlowException admit(RequestInput sent, Link caller, Zone zone, boolean fromThePublic) {
     if (!caller.plain()) {
       return null;
     }
     try {
-      RequestSources all = under(enforcer.gate().policy());
+      RequestSources all = under(enforcer.boundary().policy());
       String method = sent.request().getMethod();
       Set<Source> sources = new LinkedHashSet<>();
       boolean listed = true;
@@ -60,7 +58,8 @@ final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
         listed &= there.stream().anyMatch(source -> source.lists(method));
       }
       if (fromThePublic && !listed) {
-        Denial.requireNone(unlisted(caller, zone, method));
+        // The audit gets the method only. A path may hold data.
+        caller.receiveUnlabelled(zone, RequestSources.UNLISTED, method).orThrow();
       }
       if (!sources.isEmpty()) {
         enter(sources, sent, zone);
@@ -72,25 +71,11 @@ final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
   }
 
   /** The application has passed the request on to another path, whose sources it gains. */
-  void dispatched(HttpServletRequest request, Peer caller, Zone zone) {
+  void dispatched(HttpServletRequest request, Link caller, Zone zone) {
     FlowException denied = admit(RequestInput.withUnreadBody(request), caller, zone, false);
     if (denied != null) {
       throw denied;
     }
-  }
-
-  /** The audit gets the method only. A path may hold data. */
-  private @Nullable Denial unlisted(Peer caller, Zone zone, String method) {
-    Gate gate = enforcer.gate();
-    Label unknown = gate.observeUnlabelled(caller.name(), RequestSources.UNLISTED, method);
-    if (unknown == null) {
-      return caller.reject(RequestSources.UNLISTED, method);
-    }
-    Denial denial = gate.tryCheck(unknown, gate.self(), caller.name(), method);
-    if (denial == null) {
-      zone.join(unknown, caller.name());
-    }
-    return denial;
   }
 
   private void enter(Set<Source> sources, RequestInput sent, Zone zone) {

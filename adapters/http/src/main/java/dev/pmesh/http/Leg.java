@@ -6,9 +6,10 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Outlet;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.exits.Readers;
 import dev.pmesh.http.MeshHeaders.Direction;
 import dev.pmesh.policy.Label;
@@ -40,7 +41,7 @@ final class Leg<T> {
 
   private final HttpClient client;
   private final Outlet outlet;
-  private final Peer peer;
+  private final Link peer;
   private final Zone zone;
   private final Readers readers;
   private final HttpRequest request;
@@ -72,7 +73,7 @@ final class Leg<T> {
     this.follow = follow;
     this.headers =
         new MeshHeaders(
-            peer.gate().self().name(), peer.name(), request.method(), path(request.uri()));
+            peer.boundary().service(), peer.name(), request.method(), path(request.uri()));
   }
 
   /** The path as the server will see it. */
@@ -111,7 +112,7 @@ final class Leg<T> {
   private CompletableFuture<HttpResponse<T>> toService(
       @Nullable BodyPublisher body, boolean framed, boolean mayBlock) {
     Label label = zone.label();
-    Denial denial = peer.send(zone, label);
+    Denial denial = peer.send(zone, label).denial();
     if (denial != null) {
       return failure(denial);
     }
@@ -132,7 +133,7 @@ final class Leg<T> {
 
   /** On HTTP/1.1, cancelling closes the socket, and a response means that all has been written. */
   private CompletableFuture<HttpResponse<T>> toPlainPeer(@Nullable BodyPublisher body) {
-    Denial proxy = peer.refuseIfProxy(false);
+    Denial proxy = peer.refuseIfProxy(false).denial();
     if (proxy != null) {
       return failure(proxy);
     }
@@ -143,11 +144,13 @@ final class Leg<T> {
             .setHeader(USER_AGENT, userAgent + " " + MeshHeaders.PRODUCT)
             .version(HttpClient.Version.HTTP_1_1)
             .build();
-    HandOver started = peer.restingHandOver(zone, zone.label(), aborted -> cancel());
-    started.leavesBy(outlet);
-    handOver = started;
-    Denial denial = started.denial();
-    return denial == null ? start(wire) : failure(denial);
+    Decision<HandOver> begun = peer.exit().beginResting(zone, zone.label(), aborted -> cancel());
+    if (!(begun instanceof Decision.Allowed<HandOver> allowed)) {
+      return failure(Objects.requireNonNull(begun.denial()));
+    }
+    allowed.value().leavesBy(outlet);
+    handOver = allowed.value();
+    return start(wire);
   }
 
   private HttpRequest.Builder copy(@Nullable BodyPublisher body) {
@@ -186,13 +189,14 @@ final class Leg<T> {
 
   /** Gives the label for a piece of the request's body, or throws if that may not go. */
   private Label checkPiece() {
-    Zone from = Peer.sendingZone(zone);
+    Zone from = Link.sendingZone(zone);
     if (from == null) {
-      throw stopped(peer.gate().refuse(RefusedException.Reason.NO_ZONE));
+      throw stopped(peer.boundary().refuse(RefusedException.Reason.NO_ZONE));
     }
     Label label = from.label();
     HandOver exit = handOver;
-    Denial denial = exit == null ? peer.send(from, label) : exit.widen(from, label).denial();
+    Denial denial =
+        exit == null ? peer.send(from, label).denial() : exit.widen(from, label).denial();
     if (denial != null) {
       throw stopped(denial);
     }
@@ -210,7 +214,7 @@ final class Leg<T> {
     FlowException reported =
         peer.plain()
             ? null
-            : Peer.outcome(first(sent, MeshHeaders.BLOCKED), first(sent, MeshHeaders.REFUSED));
+            : Link.outcome(first(sent, MeshHeaders.BLOCKED), first(sent, MeshHeaders.REFUSED));
     if (reported != null) {
       outcome = CompletableFuture.completedFuture(reported);
       return BodySubscribers.replacing(null);
@@ -220,8 +224,8 @@ final class Leg<T> {
         wasRejected(sent)
             ? () -> Label.PUBLIC
             : () -> headers.open(Direction.RESPONSE, sent.allValues(MeshHeaders.LABEL), frames);
-    Denial proxy = peer.refuseIfProxy(first(sent, MeshHeaders.SERVER) != null);
-    Denial denial = proxy != null ? proxy : peer.receive(zone, request.method(), label);
+    Denial proxy = peer.refuseIfProxy(first(sent, MeshHeaders.SERVER) != null).denial();
+    Denial denial = proxy != null ? proxy : peer.receive(zone, request.method(), label).denial();
     if (denial != null) {
       outcome = denial.settled();
       return ResponseBody.dropped();

@@ -10,13 +10,13 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Agent;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.exits.Accepted;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.http.MeshHeaders.Direction;
 import dev.pmesh.policy.Label;
-import dev.pmesh.protocol.internal.link.Revoked;
 import dev.pmesh.protocol.tls.Identity;
-import dev.pmesh.weaver.tracing.Arrivals;
+import dev.pmesh.protocol.tls.Transports;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.FilterRegistration;
@@ -54,7 +54,7 @@ public final class MeshFilter extends HttpFilter {
   private static final String CERTIFICATES = "jakarta.servlet.request.X509Certificate";
 
   private final transient Enforcer enforcer;
-  private final transient @Nullable Peer anonymous;
+  private final transient @Nullable Link anonymous;
   private final transient InputLabels input;
 
   private final AtomicBoolean warned = new AtomicBoolean();
@@ -70,7 +70,7 @@ public final class MeshFilter extends HttpFilter {
     this(enforcer, null);
   }
 
-  private MeshFilter(Enforcer enforcer, @Nullable Peer anonymous) {
+  private MeshFilter(Enforcer enforcer, @Nullable Link anonymous) {
     this.enforcer = enforcer;
     this.anonymous = anonymous;
     this.input = new InputLabels(enforcer);
@@ -83,7 +83,7 @@ public final class MeshFilter extends HttpFilter {
    * have a source.
    */
   public static MeshFilter atEdge(Enforcer enforcer, String publicName) {
-    return new MeshFilter(enforcer, Peer.end(enforcer.gate(), publicName));
+    return new MeshFilter(enforcer, enforcer.boundary().publicLink(publicName));
   }
 
   /** Puts the filter in front of everything else in an application that is starting. */
@@ -152,7 +152,7 @@ public final class MeshFilter extends HttpFilter {
 
   /** The outcome of a request's check, which is made once. */
   record Admission(
-      Peer caller,
+      Link caller,
       MeshHeaders headers,
       Zone zone,
       boolean framed,
@@ -168,31 +168,33 @@ public final class MeshFilter extends HttpFilter {
     if (request.getAttribute(Admission.class.getName()) instanceof Admission earlier) {
       return earlier.denial() == null ? atPresentPath(earlier, request) : earlier;
     }
-    Peer known = caller(request);
+    Link known = caller(request);
     if (known == null || (known.plain() && isFromAnEnforcer(request))) {
-      Arrivals.serveIn(null);
+      Agent.serveArrivalIn(null);
       return null;
     }
-    Peer caller = known.sending(name -> Collections.list(request.getHeaders(name)));
+    Link caller = known.sending(name -> Collections.list(request.getHeaders(name)));
     MeshHeaders headers =
         new MeshHeaders(
             caller.name(), enforcer.service(), request.getMethod(), request.getRequestURI());
-    Zone zone = enforcer.gate().open(Label.PUBLIC, caller.name(), null);
-    zone.repliesTo(enforcer.gate().target(caller.name()));
+    Zone zone = enforcer.boundary().open(Label.PUBLIC, caller.name());
+    caller.awaitsReplyOf(zone);
     String frames = caller.plain() ? null : request.getHeader(MeshHeaders.FRAMES);
     // The audit gets the method only. A path may hold data.
     Denial received =
-        caller.receive(
-            zone,
-            request.getMethod(),
-            () ->
-                headers.open(
-                    Direction.REQUEST,
-                    Collections.list(request.getHeaders(MeshHeaders.LABEL)),
-                    frames));
+        caller
+            .receive(
+                zone,
+                request.getMethod(),
+                () ->
+                    headers.open(
+                        Direction.REQUEST,
+                        Collections.list(request.getHeaders(MeshHeaders.LABEL)),
+                        frames))
+            .denial();
     FlowException denial =
         received == null ? input.admit(sent, caller, zone, known == anonymous) : received.await();
-    Arrivals.serveIn(denial == null ? zone : null);
+    Agent.serveArrivalIn(denial == null ? zone : null);
     Admission admission = new Admission(caller, headers, zone, frames != null, denial);
     request.setAttribute(Admission.class.getName(), admission);
     return admission;
@@ -247,12 +249,12 @@ public final class MeshFilter extends HttpFilter {
       // Its authority may have been replaced, and only a handshake shows the new certificate.
       TomcatConnections.close(request);
     } else {
-      RefusedException refused = Peer.proxyRefusal(enforcer.gate());
+      RefusedException refused = Link.proxyRefusal(enforcer.boundary());
       if (!warned.getAndSet(true)) {
         log.warn("A request was {}", refused.getMessage());
       }
       response.setStatus(MeshHeaders.statusOf(refused));
-      response.setHeader(MeshHeaders.headerOf(refused), Peer.token(refused));
+      response.setHeader(MeshHeaders.headerOf(refused), Link.token(refused));
     }
   }
 
@@ -348,12 +350,12 @@ public final class MeshFilter extends HttpFilter {
   }
 
   /** Who a connection is from, as long as no further certificate is revoked. */
-  private record Verified(@Nullable Peer peer, int revocations) {}
+  private record Verified(@Nullable Link peer, int revocations) {}
 
-  private @Nullable Peer caller(HttpServletRequest request) {
+  private @Nullable Link caller(HttpServletRequest request) {
     ServletConnection connection = request.getServletConnection();
     Verified caller = callers.getIfPresent(connection.getConnectionId());
-    int revocations = Revoked.count();
+    int revocations = Transports.revocations();
     if (caller == null || caller.revocations != revocations) {
       X509Certificate[] chain = certificates(request);
       if (chain == null) {
@@ -374,13 +376,13 @@ public final class MeshFilter extends HttpFilter {
   }
 
   /** The container may trust other authorities too, which could issue any name. */
-  private Optional<Peer> verify(X509Certificate[] chain) {
+  private Optional<Link> verify(X509Certificate[] chain) {
     try {
       enforcer
           .credentials()
           .trustManager()
           .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
-      return Optional.ofNullable(Peer.of(enforcer.gate(), Identity.of(chain[0])));
+      return Optional.ofNullable(enforcer.boundary().link(Identity.of(chain[0])));
     } catch (CertificateException foreign) {
       return Optional.empty();
     }

@@ -9,12 +9,11 @@ import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.exits.Outlet;
-import dev.pmesh.exits.Peer;
-import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -50,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * one, or is the cause of a streamed body's failure.
  */
 public final class MeshHttpClient extends HttpClient {
-  private final Gate gate;
+  private final Boundary boundary;
   private final Map<String, Route> routes;
   private final Supplier<Route> undeclared;
   private final Redirect redirects;
@@ -61,13 +60,13 @@ public final class MeshHttpClient extends HttpClient {
   private final HttpClient settings;
 
   private MeshHttpClient(
-      Gate gate,
+      Boundary boundary,
       Map<String, Route> routes,
       Supplier<Route> undeclared,
       Redirect redirects,
       @Nullable Duration connectTimeout,
       Consumer<URI> filter) {
-    this.gate = gate;
+    this.boundary = boundary;
     this.routes = routes;
     this.undeclared = undeclared;
     this.redirects = redirects;
@@ -82,7 +81,7 @@ public final class MeshHttpClient extends HttpClient {
 
   /** A client with this one's threads and connections, and another policy for redirects. */
   public MeshHttpClient withRedirects(Redirect policy) {
-    return new MeshHttpClient(gate, routes, undeclared, policy, connectTimeout, filter);
+    return new MeshHttpClient(boundary, routes, undeclared, policy, connectTimeout, filter);
   }
 
   /** A client with this one's threads and connections, and another connect timeout. */
@@ -91,7 +90,7 @@ public final class MeshHttpClient extends HttpClient {
         timeout.compareTo(Duration.ZERO) > 0,
         "a connect timeout must be positive, not %s",
         timeout);
-    return new MeshHttpClient(gate, routes, undeclared, redirects, timeout, filter);
+    return new MeshHttpClient(boundary, routes, undeclared, redirects, timeout, filter);
   }
 
   /**
@@ -100,13 +99,13 @@ public final class MeshHttpClient extends HttpClient {
    */
   public MeshHttpClient withFilter(Consumer<URI> more) {
     return new MeshHttpClient(
-        gate, routes, undeclared, redirects, connectTimeout, filter.andThen(more));
+        boundary, routes, undeclared, redirects, connectTimeout, filter.andThen(more));
   }
 
   @Override
   public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler)
       throws IOException, InterruptedException {
-    Exchange<T> exchange = new Exchange<>(this, gate.zone(), handler);
+    Exchange<T> exchange = new Exchange<>(this, boundary.zone(), handler);
     try {
       return exchange.run(request, true).get();
     } catch (InterruptedException e) {
@@ -125,9 +124,10 @@ public final class MeshHttpClient extends HttpClient {
   @Override
   public <T> CompletableFuture<HttpResponse<T>> sendAsync(
       HttpRequest request, BodyHandler<T> handler) {
-    Zone zone = gate.zoneOrNull();
+    Zone zone = boundary.zoneOrNull();
     if (zone == null) {
-      return CompletableFuture.failedFuture(gate.refuse(RefusedException.Reason.NO_ZONE).await());
+      return CompletableFuture.failedFuture(
+          boundary.refuse(RefusedException.Reason.NO_ZONE).await());
     }
     Exchange<T> exchange = new Exchange<>(this, zone, handler);
     CompletableFuture<HttpResponse<T>> response = zone.adopt(exchange.run(request, false));
@@ -156,8 +156,8 @@ public final class MeshHttpClient extends HttpClient {
     return connectTimeout;
   }
 
-  Gate gate() {
-    return gate;
+  Boundary boundary() {
+    return boundary;
   }
 
   /** A service that only observes reaches any origin, as an unlisted exit. */
@@ -168,11 +168,12 @@ public final class MeshHttpClient extends HttpClient {
     }
     String exit = "net:" + URI.create(origin).getAuthority();
     String why = "the HTTP client does not declare this origin: use outside(...) or pmesh.outside";
-    if (!gate.observeUntraced(Label.PUBLIC, exit, why, zone.id())) {
+    Link peer = boundary.observedLink(zone, exit, why);
+    if (peer == null) {
       return null;
     }
     Route any = undeclared.get();
-    return new Route(new Peer(gate, exit, true), any.client(), any.outlet());
+    return new Route(peer, any.client(), any.outlet());
   }
 
   @Override
@@ -246,10 +247,10 @@ public final class MeshHttpClient extends HttpClient {
     /** A server outside the mesh, verified by host name as usual: a plain exit. */
     public Routes outside(String sink, URI... origins) {
       goesOutside = true;
-      Supplier<Route> shared = route(new Peer(enforcer.gate(), sink, true), builder -> {});
+      Supplier<Route> shared = route(enforcer.boundary().plainLink(sink), builder -> {});
       for (URI origin : origins) {
         String authority = URI.create(Route.origin(origin)).getAuthority();
-        Peer peer = Peer.at(enforcer.gate(), sink, authority);
+        Link peer = enforcer.boundary().plainLink(sink, authority);
         add(origin, () -> new Route(peer, shared.get().client(), shared.get().outlet()));
       }
       return this;
@@ -268,14 +269,14 @@ public final class MeshHttpClient extends HttpClient {
     }
 
     public MeshHttpClient build() {
-      goesOutside |= enforcer.gate().observes();
+      goesOutside |= enforcer.boundary().observes();
       Preconditions.checkState(goesOutside || !routes.isEmpty(), "the client has no destination");
       Map<String, Route> built = Map.copyOf(Maps.transformValues(routes, Supplier::get));
       Preconditions.checkArgument(
           goesOutside || !hasOwnTls,
           "an sslContext or SSL bundle is used only for servers outside the mesh, and this client has none: remove it, as the mesh's peers get the service's certificate");
-      Supplier<Route> undeclared = route(new Peer(enforcer.gate(), "", true), builder -> {});
-      return new MeshHttpClient(enforcer.gate(), built, undeclared, redirects, null, uri -> {});
+      Supplier<Route> undeclared = route(enforcer.boundary().plainLink(""), builder -> {});
+      return new MeshHttpClient(enforcer.boundary(), built, undeclared, redirects, null, uri -> {});
     }
 
     /** Notes the settings that an inner client cannot be left with. A builder has no getters. */
@@ -302,12 +303,12 @@ public final class MeshHttpClient extends HttpClient {
             Route.origin(origin).startsWith("https:"), "%s needs https, not %s", peer, origin);
       }
       return add(
-          requireNonNull(Peer.of(enforcer.gate(), peer)),
+          requireNonNull(enforcer.boundary().link(peer)),
           builder -> builder.sslContext(enforcer.credentials().sslContext(peer::equals)),
           origins);
     }
 
-    private Supplier<Route> route(Peer peer, Consumer<HttpClient.Builder> tls) {
+    private Supplier<Route> route(Link peer, Consumer<HttpClient.Builder> tls) {
       return Suppliers.memoize(
           () -> {
             HttpClient.Builder builder = HttpClient.newBuilder();
@@ -325,7 +326,7 @@ public final class MeshHttpClient extends HttpClient {
           });
     }
 
-    private Routes add(Peer peer, Consumer<HttpClient.Builder> tls, URI[] origins) {
+    private Routes add(Link peer, Consumer<HttpClient.Builder> tls, URI[] origins) {
       Supplier<Route> route = route(peer, tls);
       for (URI origin : origins) {
         add(origin, route);

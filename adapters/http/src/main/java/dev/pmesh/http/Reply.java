@@ -6,8 +6,8 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.exits.Interruption;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.http.MeshHeaders.Direction;
 import dev.pmesh.policy.Label;
 import jakarta.servlet.ServletOutputStream;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reply extends ServletOutputStream {
   private final HttpServletResponse container;
-  private final Peer caller;
+  private final Link caller;
   private final Zone zone;
   private final Map<String, Label> attributeLabels = new ConcurrentHashMap<>();
   private final MeshHeaders headers;
@@ -58,7 +58,7 @@ final class Reply extends ServletOutputStream {
 
   Reply(
       HttpServletResponse container,
-      Peer caller,
+      Link caller,
       Zone zone,
       MeshHeaders headers,
       ErrorPage.Finder errorPages) {
@@ -76,11 +76,11 @@ final class Reply extends ServletOutputStream {
 
   /** The zone that this thread sends in. If it has none, the response ends with a refusal. */
   Zone sendingZone() {
-    Zone from = Peer.sendingZone(zone);
+    Zone from = Link.sendingZone(zone);
     if (from != null) {
       return from;
     }
-    FlowException refused = caller.gate().refuse(RefusedException.Reason.NO_ZONE).await();
+    FlowException refused = caller.boundary().refuse(RefusedException.Reason.NO_ZONE).await();
     stopIfOpen(refused);
     throw refused;
   }
@@ -115,7 +115,9 @@ final class Reply extends ServletOutputStream {
     Label before = label;
     Zone from = touch();
     Denial denial =
-        caller.plain() && !closed && !before.equals(label) ? caller.send(from, label) : null;
+        caller.plain() && !closed && !before.equals(label)
+            ? caller.send(from, label).denial()
+            : null;
     if (denial != null) {
       stopIfOpen(denial.await());
     }
@@ -224,11 +226,12 @@ final class Reply extends ServletOutputStream {
     Zone from = touch();
     try {
       if (caller.plain() && last) {
-        Interruption.handOver(caller, from, label, () -> pass(bytes, offset, length, true));
+        Interruption.handOver(caller.exit(), from, label, () -> pass(bytes, offset, length, true));
       } else if (caller.plain()) {
-        Interruption.handOverPiece(caller, from, label, () -> pass(bytes, offset, length, false));
+        Interruption.handOverPiece(
+            caller.exit(), from, label, () -> pass(bytes, offset, length, false));
       } else {
-        Denial.requireNone(caller.send(from, label));
+        caller.send(from, label).orThrow();
         pass(bytes, offset, length, last);
       }
     } catch (FlowException e) {
@@ -327,7 +330,7 @@ final class Reply extends ServletOutputStream {
       committed = true;
       container.reset();
       container.setStatus(MeshHeaders.statusOf(denied));
-      container.setHeader(MeshHeaders.headerOf(denied), Peer.token(denied));
+      container.setHeader(MeshHeaders.headerOf(denied), Link.token(denied));
       container.setContentLengthLong(0);
       container.getOutputStream().close();
     } else if (framed) {
@@ -409,7 +412,7 @@ final class Reply extends ServletOutputStream {
     return container;
   }
 
-  Peer caller() {
+  Link caller() {
     return caller;
   }
 

@@ -7,7 +7,7 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.exits.Readers;
 import dev.pmesh.policy.Label;
 import java.io.EOFException;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks each piece of a response's body as it is passed to the application, in its zone. */
 final class ResponseBody<T> implements BodySubscriber<T> {
   private final BodySubscriber<T> application;
-  private final Peer peer;
+  private final Link peer;
   private final Zone zone;
   private final Readers readers;
   private final String reference;
@@ -38,7 +38,7 @@ final class ResponseBody<T> implements BodySubscriber<T> {
 
   ResponseBody(
       Supplier<BodySubscriber<T>> application,
-      Peer peer,
+      Link peer,
       Zone zone,
       Readers readers,
       String reference,
@@ -126,7 +126,7 @@ final class ResponseBody<T> implements BodySubscriber<T> {
   /** The headers' label is checked again, as the policy may have changed since they came. */
   private @Nullable CompletableFuture<FlowException> acceptWhole(
       List<ByteBuffer> bytes, List<ByteBuffer> accepted) {
-    Denial denial = peer.receive(zone, reference, headerLabel);
+    Denial denial = peer.receive(zone, reference, headerLabel).denial();
     if (denial != null) {
       return denial.settled();
     }
@@ -142,7 +142,7 @@ final class ResponseBody<T> implements BodySubscriber<T> {
         if (reported != null) {
           return CompletableFuture.completedFuture(reported);
         }
-        Denial denial = peer.receive(zone, reference, frame::label);
+        Denial denial = peer.receive(zone, reference, frame::label).denial();
         if (denial != null) {
           return denial.settled();
         }

@@ -1,14 +1,14 @@
 package dev.pmesh.http;
 
 import com.google.common.base.Preconditions;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.exits.Outlet;
-import dev.pmesh.exits.Peer;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.Locale;
 
 /** A destination of the policy, and the client whose TLS connects only to it. */
-record Route(Peer peer, HttpClient client, Outlet outlet) {
+record Route(Link peer, HttpClient client, Outlet outlet) {
   /** The scheme, host and port of a URL, written in one way. */
   static String origin(URI uri) {
     Preconditions.checkArgument(

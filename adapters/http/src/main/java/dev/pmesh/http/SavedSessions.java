@@ -118,7 +118,7 @@ public final class SavedSessions implements Weaving {
       if (key == null) {
         return null;
       }
-      Runnable leave = Sessions.apart(key.enforcer().gate(), Label.PUBLIC);
+      Runnable leave = Sessions.apart(key.enforcer().boundary(), Label.PUBLIC);
       CURRENT.set(new Saving(session, stream, key, new HashMap<>()));
       Map<String, Object> attributes = Sessions.attributes((StandardSession) session);
       boolean wasLocked = attributes.containsKey(LockedAttributes.NAME);
@@ -134,7 +134,9 @@ public final class SavedSessions implements Weaving {
 
     static @Nullable Runnable whole(Object session) {
       SessionKey key = keyOf(session);
-      return key == null ? null : Sessions.apart(key.enforcer().gate(), Sessions.ofAll(session));
+      return key == null
+          ? null
+          : Sessions.apart(key.enforcer().boundary(), Sessions.ofAll(session));
     }
 
     private static @Nullable SessionKey keyOf(Object anySession) {
@@ -199,7 +201,7 @@ public final class SavedSessions implements Weaving {
       StandardSession tomcats = (StandardSession) session;
       Map<String, Object> attributes = Sessions.attributes(tomcats);
       Map<String, Object> kept = new HashMap<>();
-      Runnable leave = Sessions.apart(key.enforcer().gate(), Sessions.ofAll(session));
+      Runnable leave = Sessions.apart(key.enforcer().boundary(), Sessions.ofAll(session));
       try {
         for (String name : names) {
           Object value = attributes.get(name);
@@ -267,7 +269,7 @@ public final class SavedSessions implements Weaving {
     }
 
     private boolean admits(Label label) {
-      Zone probe = key.enforcer().gate().open(label, SessionLabels.ORIGIN, null);
+      Zone probe = key.enforcer().boundary().open(label, SessionLabels.ORIGIN);
       try {
         return Streams.admits(stream, probe);
       } finally {

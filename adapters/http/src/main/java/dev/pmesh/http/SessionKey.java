@@ -38,7 +38,7 @@ final class SessionKey {
       if (!hasLease()) {
         throw new RefusedException(RefusedException.Reason.NO_LEASE);
       }
-      Registry registry = enforcer.gate().registry();
+      Registry registry = enforcer.boundary().registry();
       String name = "sessions/" + enforcer.service();
       Optional<byte[]> stored = registry.get(name);
       while (stored.isEmpty()) {

@@ -3,8 +3,8 @@ package dev.pmesh.http;
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.Striped;
 import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.heap.SerialForm;
 import jakarta.servlet.http.HttpSession;
@@ -36,7 +36,7 @@ record SessionLabels(
   private static final String CALLBACK =
       "org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK.";
 
-  private static final Map<Object, Gate> SERVED = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, Boundary> SERVED = new MapMaker().weakKeys().makeMap();
 
   /** Not the session's own lock, which the application may hold for long. */
   private static final Striped<Lock> LOCKS = Striped.lock(64);
@@ -46,8 +46,8 @@ record SessionLabels(
   }
 
   /** From now on, a write to the session from a thread in no zone is refused. */
-  static void serve(HttpSession container, Gate gate) {
-    SERVED.putIfAbsent(container, gate);
+  static void serve(HttpSession container, Boundary boundary) {
+    SERVED.putIfAbsent(container, boundary);
   }
 
   static boolean isLabel(@Nullable String name) {
@@ -66,7 +66,7 @@ record SessionLabels(
   }
 
   /** Null until a filter has given the session to a request. */
-  @Nullable Gate gate() {
+  @Nullable Boundary boundary() {
     return SERVED.get(session);
   }
 
@@ -83,8 +83,8 @@ record SessionLabels(
   }
 
   void beforeWrite(String name, @Nullable Object value) {
-    Gate gate = gate();
-    Label writer = gate != null ? gate.zone().label() : Custody.ofResults();
+    Boundary boundary = boundary();
+    Label writer = boundary != null ? boundary.zone().label() : Custody.ofResults();
     raise(name, writer);
   }
 
@@ -102,8 +102,7 @@ record SessionLabels(
     }
     Zone zone = Zone.find().orElse(null);
     if (zone != null) {
-      Gate gate = zone.gate();
-      gate.check(label, gate.self(), gate.self().name(), zone.id());
+      zone.boundary().admit(label, zone.id()).orThrow();
     }
     Custody.gainOrKeep(label, ORIGIN);
   }

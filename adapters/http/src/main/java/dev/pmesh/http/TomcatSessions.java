@@ -6,9 +6,9 @@ import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
@@ -117,7 +117,7 @@ public final class TomcatSessions implements Weaving {
   static final class Expire extends Event {
     @Advice.OnMethodEnter(inline = false)
     static Object enter(@Advice.This Object session) {
-      return Sessions.apart(Sessions.labels(session).gate(), Label.PUBLIC);
+      return Sessions.apart(Sessions.labels(session).boundary(), Label.PUBLIC);
     }
   }
 
@@ -200,7 +200,7 @@ public final class TomcatSessions implements Weaving {
       }
       SessionLabels labels = labels(session);
       Label label = labels.ofValue(name);
-      return Custody.covers(label) ? null : apart(labels.gate(), label);
+      return Custody.covers(label) ? null : apart(labels.boundary(), label);
     }
 
     static boolean wouldLoseLabel(Object session, String name) {
@@ -220,7 +220,7 @@ public final class TomcatSessions implements Weaving {
     static Runnable aboutMove(Object session) {
       SessionLabels labels = labels(session);
       return apart(
-          labels.gate(),
+          labels.boundary(),
           attributes((StandardSession) session).entrySet().stream()
               .filter(attribute -> attribute.getValue() instanceof HttpSessionActivationListener)
               .map(attribute -> labels.ofValue(attribute.getKey()))
@@ -228,7 +228,7 @@ public final class TomcatSessions implements Weaving {
     }
 
     /** Has this thread hold the label as well, until the result is run. */
-    static Runnable apart(@Nullable Gate gate, Label label) {
+    static Runnable apart(@Nullable Boundary boundary, Label label) {
       Zone request = Zone.find().orElse(null);
       if (request != null) {
         Zone inner = request.subZone();
@@ -236,10 +236,10 @@ public final class TomcatSessions implements Weaving {
         return inner.bind()::close;
       }
       Label all = Custody.current().label().join(label);
-      if (gate == null) {
+      if (boundary == null) {
         return Custody.of(all).resume(Custody.Tenure.CALLBACK)::close;
       }
-      Zone own = gate.open(all, SessionLabels.ORIGIN, null);
+      Zone own = boundary.open(all, SessionLabels.ORIGIN);
       Scope scope = own.bind();
       return () -> {
         scope.close();

@@ -58,7 +58,8 @@ final class Unframed extends ServletInputStream {
     begun = true;
     while (outcome == null && !complete && !data.hasRemaining()) {
       Frame frame = nextFrame();
-      Denial denial = reply.caller().receive(reply.zone(), container.getMethod(), frame::label);
+      Denial denial =
+          reply.caller().receive(reply.zone(), container.getMethod(), frame::label).denial();
       outcome = denial != null ? denial.await() : frame.outcome();
       complete = frame.last();
       data = ByteBuffer.wrap(frame.payload());

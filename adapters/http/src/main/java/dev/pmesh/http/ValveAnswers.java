@@ -3,11 +3,11 @@ package dev.pmesh.http;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Agent;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.exits.Interruption;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.io.IOException;
@@ -45,7 +45,7 @@ public final class ValveAnswers implements Weaving {
 
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   static final class Answer {
-    private final Peer caller;
+    private final Link caller;
     private final Zone zone;
     private boolean sending;
     private boolean denied;
@@ -78,9 +78,9 @@ public final class ValveAnswers implements Weaving {
       try {
         if (!denied) {
           Interruption.handOverPiece(
-              caller,
+              caller.exit(),
               zone,
-              zone.label().join(Custody.current().label()),
+              zone.label().join(Agent.heldByThisThread()),
               () -> pass(response, piece));
         }
       } catch (FlowException denial) {
@@ -111,7 +111,7 @@ public final class ValveAnswers implements Weaving {
       }
       response.reset();
       response.setStatus(MeshHeaders.statusOf(denial));
-      response.setHeader(MeshHeaders.headerOf(denial), Peer.token(denial));
+      response.setHeader(MeshHeaders.headerOf(denial), Link.token(denial));
       response.setContentLength(0);
       response.commit();
     }

@@ -3,7 +3,7 @@ package dev.pmesh.kafka;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.kafka.internal.client.ClientFields;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -34,7 +34,7 @@ public final class BrokerSockets implements Weaving {
           || (builder instanceof SslChannelBuilder
               && ((SslFactory) ClientFields.read(builder, "sslFactory")).sslEngineFactory()
                   instanceof BrokerTls)) {
-        Sockets.own(socket);
+        Agent.ownSocket(socket);
       }
     }
   }

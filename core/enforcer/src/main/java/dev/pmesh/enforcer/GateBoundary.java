@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer;
 
 import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Decision;
 import dev.pmesh.enforcer.adapter.Exit;
 import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.adapter.ReadBatch;
@@ -8,6 +9,7 @@ import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,16 @@ record GateBoundary(Gate gate) implements Boundary {
   }
 
   @Override
+  public @Nullable Link observedLink(Zone zone, String name, String cure) {
+    return gate.observeUntraced(Label.PUBLIC, name, cure, zone.id()) ? plainLink(name) : null;
+  }
+
+  @Override
+  public Denial rejectUnknown(Zone zone, String destination) {
+    return gate.reject(service(), destination, "unknown destination", zone.id());
+  }
+
+  @Override
   public Link programLink(Link.Memory memory) {
     return new GuardedLink(gate, gate.self().asPeer(), true, memory);
   }
@@ -83,13 +95,18 @@ record GateBoundary(Gate gate) implements Boundary {
   }
 
   @Override
-  public @Nullable Zone sendingZone(Zone exchange) {
-    Zone current = gate.zoneOrNull();
-    if (current == null || current.within(exchange)) {
-      return current;
+  public @Nullable Zone observedZone(String what) {
+    try {
+      Zone zone = gate.open(Custody.ofResults(), AuditEvent.WORK_IN_NO_ZONE, null);
+      return gate.observeZoneless(zone, what) ? zone : null;
+    } catch (FlowException unaudited) {
+      return null;
     }
-    exchange.join(current.label(), "another request");
-    return exchange;
+  }
+
+  @Override
+  public Decision<Void> admit(Label label, String reference) {
+    return Decision.of(gate.tryCheck(label, gate.self(), service(), reference));
   }
 
   @Override

@@ -76,6 +76,11 @@ final class GuardedLink implements Link {
   }
 
   @Override
+  public void awaitsReplyOf(Zone zone) {
+    zone.repliesTo(target.named);
+  }
+
+  @Override
   public Link sending(Function<String, List<String>> headers) {
     Consent consent = gate.lastPolicy().consent();
     String header = plain ? consent.subject(name()).orElse(Consent.NONE) : Consent.NONE;
@@ -92,31 +97,36 @@ final class GuardedLink implements Link {
 
   @Override
   public Decision<Void> receive(Zone zone, String reference, Supplier<@Nullable Label> sealed) {
-    return Decision.of(tryReceive(zone, reference, sealed));
-  }
-
-  private @Nullable Denial tryReceive(
-      Zone zone, String reference, Supplier<@Nullable Label> sealed) {
-    String lack = plain ? AuditEvent.NO_SOURCE : "missing label";
     Label label;
     try {
       label = plain ? ofPlain() : sealed.get();
-      if (label == null) {
-        label = gate.observeUnlabelled(name(), lack, reference);
-      }
     } catch (LabelFormatException e) {
-      return reject("damaged label", reference);
+      return Decision.denied(reject("damaged label", reference));
     } catch (RefusedException e) {
-      return gate.refuse(e.reason());
+      return Decision.denied(gate.refuse(e.reason()));
     }
-    if (label == null) {
-      return reject(lack, reference);
+    return label != null
+        ? admit(zone, label, reference)
+        : receiveUnlabelled(zone, plain ? AuditEvent.NO_SOURCE : "missing label", reference);
+  }
+
+  @Override
+  public Decision<Void> receiveUnlabelled(Zone zone, String rule, String reference) {
+    Label label;
+    try {
+      label = gate.observeUnlabelled(name(), rule, reference);
+    } catch (RefusedException refusal) {
+      return new Decision.Refused<>(refusal);
     }
+    return label == null ? Decision.denied(reject(rule, reference)) : admit(zone, label, reference);
+  }
+
+  private Decision<Void> admit(Zone zone, Label label, String reference) {
     Denial denial = gate.tryCheck(label, gate.self(), name(), reference);
     if (denial == null) {
       zone.join(label, name());
     }
-    return denial;
+    return Decision.of(denial);
   }
 
   private @Nullable Label ofPlain() {

@@ -45,7 +45,7 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   PeerMemory.@Nullable Holdings holdings;
 
   /** Held so that the gate, which keeps targets weakly, goes on giving the same ones. */
-  private final Target named;
+  final Target named;
 
   Target(String service, String name) {
     this(service, name, Role.ANY, null, null);

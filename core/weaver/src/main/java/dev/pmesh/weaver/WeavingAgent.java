@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Outlet;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
+import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.caches.CacheLibrary;
 import dev.pmesh.weaver.files.Mappings;
@@ -67,6 +68,21 @@ public final class WeavingAgent extends JavaAgent {
   @Override
   public void watch(Object channel, Outlet outlet) {
     Sockets.know(channel, (socket, blocking) -> outlet.wakeAll());
+  }
+
+  @Override
+  public boolean tracesArrivals() {
+    return Arrivals.areTraced();
+  }
+
+  @Override
+  public void labelArrival(@Nullable Label label) {
+    Arrivals.label(label);
+  }
+
+  @Override
+  public void serveArrivalIn(@Nullable Zone zone) {
+    Arrivals.serveIn(zone);
   }
 
   @Override

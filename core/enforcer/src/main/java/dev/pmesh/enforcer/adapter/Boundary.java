@@ -35,6 +35,18 @@ public interface Boundary {
   /** A peer with no enforcer that is not taken to give anything back: the public. */
   Link publicLink(String name);
 
+  /**
+   * The plain peer at a {@code net:HOST:PORT} that the adapter was not told of, once that is in the
+   * audit. Null unless this service only observes: then {@link #rejectUnknown} it.
+   *
+   * @param cure tells operators how to declare it
+   * @throws RefusedException if the service observes, and has no lease or no audit
+   */
+  @Nullable Link observedLink(Zone zone, String name, String cure);
+
+  /** Blocks a call to a place that the adapter was not told of. */
+  Denial rejectUnknown(Zone zone, String destination);
+
   /** The program behind a sidecar: a plain peer with this service's name, and no source. */
   Link programLink(Link.Memory memory);
 
@@ -65,14 +77,12 @@ public interface Boundary {
   @Nullable Zone zoneOrNull();
 
   /**
-   * The zone whose label goes on something that this thread adds to an exchange. That is the
-   * thread's own if it derives from the exchange's, so a reply can be declassified. A foreign zone
-   * joins the exchange's, and never stands in for it.
+   * For an exit that any thread may write, such as a log: a zone for one write by a thread that has
+   * none. Null unless this service only observes, and the audit has that.
    *
-   * @return null if the thread is in no zone, when nobody knows what it holds and it must be
-   *     refused
+   * @param what names the write, for the audit
    */
-  @Nullable Zone sendingZone(Zone exchange);
+  @Nullable Zone observedZone(String what);
 
   /**
    * A zone for a call or record that has arrived. {@linkplain Zone#end End} it with the work.
@@ -80,6 +90,9 @@ public interface Boundary {
    * @param label public, or else one that a link or store has admitted
    */
   Zone open(Label label, String origin);
+
+  /** Checks the label of what this service has kept for itself, as in a session. Raises no zone. */
+  Decision<Void> admit(Label label, String reference);
 
   /** Refuses a transfer for a cause that the adapter found, and counts that. */
   Denial refuse(RefusedException.Reason reason);

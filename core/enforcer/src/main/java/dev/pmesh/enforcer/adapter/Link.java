@@ -58,7 +58,15 @@ public interface Link {
    */
   Decision<Void> receive(Zone zone, String reference, Supplier<@Nullable Label> sealed);
 
-  /** Blocks something from the peer whose label cannot be known. */
+  /**
+   * Blocks something from the peer whose label cannot be known. A service that only observes takes
+   * it for anything, once that is in the audit.
+   *
+   * @param rule says what is lacking, and must hold no member's data
+   */
+  Decision<Void> receiveUnlabelled(Zone zone, String rule, String reference);
+
+  /** Blocks something from the peer by a rule of the adapter's, also at an observer. */
   Denial reject(String rule, String reference);
 
   /**
@@ -77,6 +85,26 @@ public interface Link {
 
   /** Notes more of what a hand-over under way holds, such as the members of its rows. */
   void remember(Label label);
+
+  /** Says that the zone's reply will go to this peer, so that its work can tell what would fit. */
+  void awaitsReplyOf(Zone zone);
+
+  /**
+   * The zone whose label goes on something that this thread adds to an exchange. That is the
+   * thread's own if it derives from the exchange's, so a reply can be declassified. A foreign zone
+   * joins the exchange's, and never stands in for it.
+   *
+   * @return null if the thread is in no zone, when nobody knows what it holds and it must be
+   *     refused
+   */
+  static @Nullable Zone sendingZone(Zone exchange) {
+    Zone current = exchange.boundary().zoneOrNull();
+    if (current == null || current.within(exchange)) {
+      return current;
+    }
+    exchange.join(current.label(), "another request");
+    return exchange;
+  }
 
   /** For a call between two enforcers that one of them took for a plain peer's. */
   static RefusedException proxyRefusal(Boundary boundary) {

@@ -117,14 +117,6 @@ public final class HandOver implements AutoCloseable {
     return handOver.start();
   }
 
-  /** One that an adapter has denied by a rule of its own. */
-  public static HandOver denied(Gate gate, Zone zone, Target target, Denial denial) {
-    HandOver none = new HandOver(gate, zone, Label.PUBLIC, target, never -> {}, 0);
-    none.denial = denial;
-    none.close();
-    return none;
-  }
-
   /** No other thread knows of the hand-over until it is among the open ones. */
   private HandOver start() {
     boolean armed = false;

@@ -3,6 +3,7 @@ package dev.pmesh.kafka.internal.consume;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.adapter.Decision;
 import dev.pmesh.enforcer.adapter.ReadBatch;
@@ -13,7 +14,6 @@ import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.tracing.Arrivals;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,7 +65,7 @@ final class Backlog {
 
   void add(Fetched record) {
     fresh.add(record);
-    if (Arrivals.areTraced()) {
+    if (Agent.tracesArrivals()) {
       labelItsSpan(record);
     }
   }
@@ -77,9 +77,9 @@ final class Backlog {
       Store.Rules rules = topic.store.rules();
       Label own = LabelHeader.take(record, topic);
       record.label = own;
-      Arrivals.label(own == null ? null : rules.labelOf(record, own));
+      Agent.labelArrival(own == null ? null : rules.labelOf(record, own));
     } catch (RefusedException screenedLater) {
-      Arrivals.label(null);
+      Agent.labelArrival(null);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Outlet;
+import dev.pmesh.policy.Label;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -75,6 +76,13 @@ public abstract class JavaAgent {
 
   /** Has each write to a socket wake an outlet's hand-overs. */
   public abstract void watch(Object channel, Outlet outlet);
+
+  /** These three are for the spans that a tracer starts before a label is read. */
+  public abstract boolean tracesArrivals();
+
+  public abstract void labelArrival(@Nullable Label label);
+
+  public abstract void serveArrivalIn(@Nullable Zone zone);
 
   /** See {@link Zone#adopt}. */
   public abstract <T> CompletableFuture<T> adopt(CompletionStage<T> stage, Custody owner);

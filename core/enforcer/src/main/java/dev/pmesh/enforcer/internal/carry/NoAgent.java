@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Outlet;
+import dev.pmesh.policy.Label;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,17 @@ final class NoAgent extends JavaAgent {
 
   @Override
   public void watch(Object channel, Outlet outlet) {}
+
+  @Override
+  public boolean tracesArrivals() {
+    return false;
+  }
+
+  @Override
+  public void labelArrival(@Nullable Label label) {}
+
+  @Override
+  public void serveArrivalIn(@Nullable Zone zone) {}
 
   @Override
   public <T> CompletableFuture<T> adopt(CompletionStage<T> stage, Custody owner) {
