@@ -10,6 +10,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.internal.link.PeerMarks;
+import dev.pmesh.protocol.internal.link.StoreMark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +106,7 @@ final class ScriptedControl implements AutoCloseable {
             .rollBack(text);
     registry.raiseAll(PeerMarks.lostRuns(from.policy));
     registry.raiseAll(PeerMarks.lostRuns(resumed));
+    registry.raiseAll(StoreMark.atMost(resumed));
     publish(resumed, policy.choices());
   }
 

@@ -256,6 +256,30 @@ class BoundaryTest {
   }
 
   @Test
+  void storeWideLabelsFallOnlyWhenThePolicySaysThatTheStoreWasEmptied() {
+    String once = POLICY.replace("cache: {", "cache: {emptied: 1, ");
+    prepare(religion, item("1", null)).orThrow();
+    mesh.apply(once);
+    read.readSummary(reader).orThrow();
+    prepare(religion, item("1", null)).orThrow();
+    assertThat(read.readAbsence(reader, item("1", null))).isInstanceOf(Decision.Blocked.class);
+    mesh.apply(POLICY.replace("cache: {", "cache: {emptied: 2, "));
+    read.readAbsence(reader, item("1", null)).orThrow();
+    mesh.apply(once);
+    assertThat(read.readSummary(reader)).isInstanceOf(Decision.Blocked.class);
+  }
+
+  @Test
+  void afterARestoreOfTheRootsAStoreMayHoldAnythingUntilItIsEmptied() {
+    mesh.backUpControl();
+    mesh.restoreControl(POLICY);
+    assertThat(read.readSummary(reader)).isInstanceOf(Decision.Blocked.class);
+    mesh.apply(POLICY.replace("cache: {", "cache: {emptied: 1, "));
+    read.readSummary(reader).orThrow();
+    assertThat(ads.store("table:other").readSummary(reader)).isInstanceOf(Decision.Blocked.class);
+  }
+
+  @Test
   void aSealFitsOneItemOfOneStore() {
     byte[] seal = prepare(city, ITEM).orThrow().seal(ITEM);
     assertThat(read.open(ITEM, ByteBuffer.wrap(seal).asReadOnlyBuffer())).isEqualTo(city);

@@ -56,6 +56,13 @@ class TracerVersionsTest {
 
   /** Calls each method of a guarded factory and tracer, and gives the names of those methods. */
   public static final class AllEvents implements Callable<List<String>> {
+    private static final String POLICY =
+        """
+        purposes: [ads]
+        categories: {city: {owner: geo, allow: [ads]}}
+        destinations: {app: {kind: service, carrier: true}}
+        """;
+
     private final Map<Class<?>, Object> arguments =
         Map.of(
             String.class,
@@ -74,7 +81,7 @@ class TracerVersionsTest {
     @Override
     public List<String> call() throws Exception {
       Agent.doWithout();
-      try (TestMesh mesh = TestMesh.start("destinations: {app: {kind: service, carrier: true}}")) {
+      try (TestMesh mesh = TestMesh.start(POLICY)) {
         Zone zone = mesh.enforcer("app").boundary().open(Label.PUBLIC, "test");
         var factory = Tracers.guard(listening(ClientStreamTracer.Factory.class, zone), () -> zone);
         Object tracer = tellAll(ClientStreamTracer.Factory.class, factory);

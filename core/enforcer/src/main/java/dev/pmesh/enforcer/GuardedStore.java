@@ -234,7 +234,7 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
   @Override
   public Decision<Void> readAbsence(Zone zone, Item item) {
     try {
-      Label removals = marks().removed(gate.policy());
+      Label removals = marks().read(gate.policy()).removed();
       // That may have asked the roots.
       Policy held = gate.policy();
       return Decision.of(tryJoin(held, zone, under(held).labelOfAnswer(item, removals)));
@@ -246,7 +246,7 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
   @Override
   public Decision<Void> readSummary(Zone zone) {
     try {
-      Label writes = marks().written(gate.policy());
+      Label writes = marks().read(gate.policy()).written();
       // That may have asked the roots.
       Policy held = gate.policy();
       return Decision.of(tryJoin(held, zone, under(held).labelOfAll(writes)));

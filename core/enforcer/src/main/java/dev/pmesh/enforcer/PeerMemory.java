@@ -3,7 +3,6 @@ package dev.pmesh.enforcer;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Destination;
@@ -83,11 +82,7 @@ final class PeerMemory {
   }
 
   /** A mark that is no peer's: the keys of what it has, and of what every reader knows of that. */
-  record Mark(String sent, String known) {
-    static Mark named(String name) {
-      return new Mark(PeerMarks.PREFIX + "store/" + name, PeerMarks.PREFIX + "store-known/" + name);
-    }
-  }
+  record Mark(String sent, String known) {}
 
   /** One peer's labels under some marks and a version of the policy. Its target keeps them. */
   static final class Holdings {
@@ -155,14 +150,15 @@ final class PeerMemory {
     }
   }
 
-  /** A mark as it was when the caller's data arrived, or later. */
-  Label read(Policy policy, Mark mark) {
+  /** All marks, as they were when the caller's data arrived, or later. */
+  Map<String, Label> freshCopy(Policy policy) {
     requireFreshCopy(policy);
-    return marks.labels.getOrDefault(mark.sent, Label.PUBLIC);
+    return marks.labels;
   }
 
-  /** Returns once every {@link #read} will cover the label, and says whether that took time. */
-  @CanIgnoreReturnValue
+  /**
+   * Returns once every {@link #freshCopy} will cover the label, and says whether that took time.
+   */
   boolean raise(Policy policy, Mark mark, Label label) {
     if (isKnown(policy, mark, label)) {
       return false;

@@ -175,7 +175,8 @@ final class PolicyParser {
       throw value.error(
           Names.quote(name) + " is compacted, so it must be a topic with a label in 'sources'");
     }
-    if ((place.stateless() || place.emptied() > 0) && !place.mayBePeer()) {
+    if ((place.stateless() || (place.emptied() > 0 && !place.kind().isStore()))
+        && !place.mayBePeer()) {
       throw value.error(
           Names.quote(name)
               + " is stateless or emptied, so it must be a sink or a service with purposes");

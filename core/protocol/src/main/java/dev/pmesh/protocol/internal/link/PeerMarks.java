@@ -209,9 +209,13 @@ public enum PeerMarks {
         .anyMatch(entry -> policy.destination(entry).observesUntraced());
   }
 
-  /** What to raise once raises may have been lost: all that a policy lets each peer have. */
+  /**
+   * What to raise once raises may have been lost: all that a policy lets each peer or store have.
+   */
   public static Map<String, Label> atMost(Policy policy) {
-    return admittedBy(policy, SENT, PeerMarks::remembers);
+    Map<String, Label> raises = admittedBy(policy, SENT, PeerMarks::remembers);
+    raises.putAll(StoreMark.atMost(policy));
+    return raises;
   }
 
   private static Map<String, Label> admittedBy(
