@@ -118,8 +118,9 @@ final class Tracers {
       try {
         declarer.getMethod(name, types).invoke(tracer, texts);
       } catch (InvocationTargetException e) {
-        Throwables.throwIfUnchecked(e.getCause());
-        throw new UndeclaredThrowableException(e.getCause());
+        Throwable thrown = requireNonNull(e.getCause());
+        Throwables.throwIfUnchecked(thrown);
+        throw new UndeclaredThrowableException(thrown);
       } catch (ReflectiveOperationException e) {
         throw new LinkageError(e.getMessage(), e);
       }

@@ -208,7 +208,7 @@ class EventLoopTest extends MeshFixture {
           ads: {kind: service, purposes: [ads], observe: true}
           legacy: {kind: sink, purposes: [matchmaking]}
           banner: {kind: sink, purposes: [ads]}
-        sources: {entry: [], legacy: [segment], banner: []}
+        sources: {entry: [], "route:/": [], legacy: [segment], banner: []}
         """);
     Channel channel = connect(profiles, ads, Rig.answering(request -> "got"));
     Rig.Inbox inbox = new Rig.Inbox();

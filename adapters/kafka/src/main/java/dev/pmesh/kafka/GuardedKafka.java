@@ -1,7 +1,7 @@
 package dev.pmesh.kafka;
 
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.kafka.internal.client.Overrides;
 import dev.pmesh.kafka.internal.label.Guard;
@@ -18,7 +18,7 @@ public final class GuardedKafka {
 
   /** Connects to nothing yet, so there is nothing to close. */
   public GuardedKafka(Enforcer enforcer, String bootstrap) {
-    this(enforcer.gate(), enforcer.credentials(), bootstrap);
+    this(enforcer.boundary(), enforcer.credentials(), bootstrap);
   }
 
   /**
@@ -28,7 +28,7 @@ public final class GuardedKafka {
    * @param adapter what {@code pmesh cert service .kafka} issued. Give it to no other client.
    */
   public GuardedKafka(Enforcer enforcer, String bootstrap, Credentials adapter) {
-    this(enforcer.gate(), new Clients(adapter, bootstrap, Clients.Proof.CERTIFICATE));
+    this(enforcer.boundary(), new Clients(adapter, bootstrap, Clients.Proof.CERTIFICATE));
   }
 
   /**
@@ -39,15 +39,15 @@ public final class GuardedKafka {
    *     {@code ssl.*} settings. Give that login to no program without an enforcer.
    */
   public GuardedKafka(Enforcer enforcer, Map<String, ?> connection) {
-    this(enforcer.gate(), new Clients(Overrides.ofConnection(connection), Clients.Proof.LOGIN));
+    this(enforcer.boundary(), new Clients(Overrides.ofConnection(connection), Clients.Proof.LOGIN));
   }
 
-  GuardedKafka(Gate gate, Credentials service, String bootstrap) {
-    this(gate, new Clients(service, bootstrap, Clients.Proof.MARK));
+  GuardedKafka(Boundary boundary, Credentials service, String bootstrap) {
+    this(boundary, new Clients(service, bootstrap, Clients.Proof.MARK));
   }
 
-  private GuardedKafka(Gate gate, Clients clients) {
-    this.guard = new Guard(gate, clients);
+  private GuardedKafka(Boundary boundary, Clients clients) {
+    this.guard = new Guard(boundary, clients);
   }
 
   /** A producer that owns the serializers, which must be configured already. */

@@ -72,7 +72,7 @@ class AccessTest extends KafkaScenario {
   void theAdaptersMarkHelpsNoOtherRoleThanAService() {
     var impostor =
         new GuardedKafka(
-            mesh.enforcer("gateway").gate(),
+            mesh.enforcer("gateway").boundary(),
             broker.credentials(Role.PLAIN, "crm"),
             broker.bootstrap());
     gateway = closing(impostor.producer(WRITE, WRITE));

@@ -35,7 +35,7 @@ class ClosedTopicsTest extends KafkaScenario {
   /** Whether a stock consumer that passes for the adapter gets the topic's record. */
   private boolean reads(String service) {
     var certificate = broker.credentials(Role.SERVICE, service);
-    var kafka = new GuardedKafka(mesh.enforcer("ads").gate(), certificate, broker.bootstrap());
+    var kafka = new GuardedKafka(mesh.enforcer("ads").boundary(), certificate, broker.bootstrap());
     try (var stock = kafka.clients().reader()) {
       var partition = new TopicPartition(events, 0);
       stock.assign(List.of(partition));

@@ -199,7 +199,7 @@ class HandlerStateTest extends KafkaScenario {
   void aHandlerMayReadAStateOnOtherBrokersAndCannotWriteIt() {
     var elsewhere =
         new GuardedKafka(
-            mesh.enforcer("worker").gate(),
+            mesh.enforcer("worker").boundary(),
             broker.credentials(Role.SERVICE, "worker"),
             broker.bootstrap().replace("127.0.0.1", "localhost"));
     counts = closing(elsewhere.state(log, Serdes.String(), Serdes.Integer()));

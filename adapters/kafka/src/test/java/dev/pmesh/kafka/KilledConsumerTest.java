@@ -108,7 +108,7 @@ class KilledConsumerTest extends KafkaScenario {
     public static void main(String[] args) {
       GuardedKafka kafka =
           new GuardedKafka(
-              TestMesh.start(STRICT).enforcer("matchmaking").gate(),
+              TestMesh.start(STRICT).enforcer("matchmaking").boundary(),
               Credentials.load(Path.of(args[0])),
               args[1]);
       copier(

@@ -297,7 +297,7 @@ class QueuedItemsTest extends TasksScenario {
     public static void main(String[] args) {
       Queue<Sealed<String>> queue = new LinkedBlockingQueue<>();
       new GuardedKafka(
-              TestMesh.start(POLICY).enforcer("worker").gate(),
+              TestMesh.start(POLICY).enforcer("worker").boundary(),
               Credentials.load(Path.of(args[0])),
               args[1])
           .consumer(group("worker", args[2]), READ, READ)

@@ -102,7 +102,7 @@ final class SharedBroker {
    */
   GuardedKafka guard(Enforcer enforcer) {
     return new GuardedKafka(
-        enforcer.gate(), credentials(Role.SERVICE, enforcer.service()), bootstrap());
+        enforcer.boundary(), credentials(Role.SERVICE, enforcer.service()), bootstrap());
   }
 
   String name(String kind) {

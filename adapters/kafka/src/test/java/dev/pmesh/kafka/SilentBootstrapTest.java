@@ -62,7 +62,9 @@ class SilentBootstrapTest extends KafkaScenario {
     }
     kafka =
         new GuardedKafka(
-            mesh.enforcer("worker").gate(), broker.credentials(Role.SERVICE, "worker"), addresses);
+            mesh.enforcer("worker").boundary(),
+            broker.credentials(Role.SERVICE, "worker"),
+            addresses);
   }
 
   @ParameterizedTest

@@ -206,7 +206,8 @@ class StockBrokersTest {
     Path trusted = dir.resolve("ca.pem");
     Path authority = Path.of((String) login.put("ssl.truststore.location", trusted.toString()));
     var durability =
-        new Durability(mesh.enforcer("gateway").gate(), new Clients(login, Clients.Proof.LOGIN));
+        new Durability(
+            mesh.enforcer("gateway").boundary(), new Clients(login, Clients.Proof.LOGIN));
 
     assertThatThrownBy(() -> durability.require("t-events-a", Duration.ZERO))
         .isInstanceOf(TimeoutException.class);

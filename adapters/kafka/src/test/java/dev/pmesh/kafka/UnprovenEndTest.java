@@ -72,7 +72,7 @@ class UnprovenEndTest {
       brokers.createTopics(homes.toList());
       List.of(LOG, SPARE).forEach(brokers::keepForEver);
       GuardedKafka kafka =
-          new GuardedKafka(mesh.enforcer("worker").gate(), operator, cluster.bootstrap());
+          new GuardedKafka(mesh.enforcer("worker").boundary(), operator, cluster.bootstrap());
       TopicAdmin admin = new TopicAdmin(brokers, mesh.registry(), decision -> {}, ADOPTED);
       admin.adopt(mesh.policy(), List.of());
       // The transactions' own topic can be made only on three brokers. The log stays empty: a new
@@ -85,7 +85,7 @@ class UnprovenEndTest {
       until(() -> copiesInSync(brokers).equals(List.of(2, 2)));
       Label religion = mesh.label(KafkaScenario.RELIGION);
       // As an earlier release could, which took acks=1.
-      Guard earlier = new Guard(mesh.enforcer("worker").gate(), kafka.clients());
+      Guard earlier = new Guard(mesh.enforcer("worker").boundary(), kafka.clients());
       try (var hasty =
               new GuardedProducer<>(
                   earlier, Map.of("acks", "1", "enable.idempotence", false), WRITE, WRITE);

@@ -64,6 +64,12 @@ final class GuardedLink implements Link {
   }
 
   @Override
+  public boolean forbids(Label label) {
+    LeasedPolicy held = gate.lease().held();
+    return held.valid() && held.policy().knows(label) && !target.letsThrough(held.policy(), label);
+  }
+
+  @Override
   public Exit exit() {
     return new GuardedExit(gate, target, memory);
   }

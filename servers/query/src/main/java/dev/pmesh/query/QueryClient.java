@@ -4,13 +4,12 @@ import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
-import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
@@ -63,7 +62,7 @@ public final class QueryClient implements AutoCloseable {
 
   private final Gate gate;
   private final Target target;
-  private final Peer engine;
+  private final Link engine;
   private final HikariDataSource pool;
 
   /** Reads the current row, and neither moves the result nor keeps it. */
@@ -87,7 +86,7 @@ public final class QueryClient implements AutoCloseable {
     source.setSslfactoryarg(EngineSocketFactory.argument(service, enforcer.credentials()));
     this.gate = enforcer.gate();
     this.target = gate.target(service);
-    this.engine = new Peer(gate, service, false);
+    this.engine = enforcer.boundary().link(service);
     HikariConfig settings = Pools.settings(service, source, CONNECTIONS);
     // HikariCP otherwise asks its first connection, and if that breaks meanwhile, never opens one.
     settings.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
@@ -344,11 +343,11 @@ public final class QueryClient implements AutoCloseable {
   }
 
   private void receive(Zone zone, @Nullable String seal) {
-    Denial.requireNone(engine.receive(zone, zone.id(), () -> Labels.decode(seal)));
+    engine.receive(zone, zone.id(), () -> Labels.decode(seal)).orThrow();
   }
 
   private static @Nullable FlowException verdict(ServerErrorMessage error) {
-    return Peer.outcome(
+    return Link.outcome(
         Labels.BLOCKED.equals(error.getRoutine()) ? error.getDetail() : null,
         Labels.REFUSED.equals(error.getRoutine()) ? error.getDetail() : null);
   }

@@ -1,8 +1,8 @@
 package dev.pmesh.query;
 
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.exits.Sockets;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.internal.store.MeshSocketFactory;
 import dev.pmesh.jdbc.internal.store.SilentPeers;
@@ -111,7 +111,7 @@ public final class QueryEngine implements AutoCloseable {
       throws IOException {
     Sessions.Admission certified =
         link -> {
-          Peer peer = Peer.of(enforcer.gate(), link.peer());
+          Link peer = enforcer.boundary().link(link.peer());
           if (peer == null) {
             throw new SQLException("only services and plain clients may query", "28000");
           }
@@ -131,7 +131,7 @@ public final class QueryEngine implements AutoCloseable {
       Enforcer enforcer,
       PGSimpleDataSource warehouse,
       InetSocketAddress address,
-      Peer program,
+      Link program,
       BiPredicate<InetSocketAddress, InetSocketAddress> isProgram)
       throws IOException {
     Sessions.Admission own =

@@ -40,7 +40,7 @@ public final class Sidecar implements Closeable {
     this.enforcer = enforcer;
     this.owner = owner;
     environment.putAll(Birthmark.of(enforcer, owner));
-    this.program = parts.register(new Program(enforcer.gate(), owner));
+    this.program = parts.register(new Program(enforcer, owner));
   }
 
   /** Lets the program call services, whose instances are given as {@code host:port}. */

@@ -10,6 +10,6 @@ public final class Borrowed {
   private Borrowed() {}
 
   public static GuardedKafka guard(Enforcer enforcer, Credentials known, String bootstrap) {
-    return new GuardedKafka(enforcer.gate(), known, bootstrap);
+    return new GuardedKafka(enforcer.boundary(), known, bootstrap);
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.adapter.Decision;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Leaseholder;
@@ -40,7 +41,7 @@ class AbsentRootsTest extends Scenario {
                 mesh.credentials(Role.SERVICE, "scorer"),
                 Reflection.newProxy(ControlLink.class, control),
                 Reflection.newProxy(AuditSink.class, control));
-        Program program = new Program(enforcer.gate(), Owner.process(running))) {
+        Program program = new Program(enforcer, Owner.process(running))) {
       assertThat(deliver(program, "city")).isNull();
       mesh.dropLeases();
       assertThat(deliver(program, "city")).isNull();
@@ -53,9 +54,11 @@ class AbsentRootsTest extends Scenario {
 
   private @Nullable Denial deliver(Program program, String category) {
     Label label = mesh.label(category);
-    try (HandOver handOver =
-        program.peer().handOver(program.gate().open(label, "call", null), label, late -> {})) {
-      return handOver.denial();
+    Decision<HandOver> begun =
+        program.peer().exit().begin(program.boundary().open(label, "call"), label, late -> {});
+    if (begun instanceof Decision.Allowed<HandOver> allowed) {
+      allowed.value().close();
     }
+    return begun.denial();
   }
 }

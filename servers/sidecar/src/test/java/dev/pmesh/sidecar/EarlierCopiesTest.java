@@ -65,8 +65,7 @@ class EarlierCopiesTest extends Scenario {
             Reflection.newProxy(ControlLink.class, control),
             Reflection.newProxy(AuditSink.class, control))) {
       return policy.categories(
-          Program.received(
-                  new Program(enforcer.gate(), Owner.process(ProcessHandle.current())).peer(), "")
+          Program.received(new Program(enforcer, Owner.process(ProcessHandle.current())).peer(), "")
               .label());
     }
   }

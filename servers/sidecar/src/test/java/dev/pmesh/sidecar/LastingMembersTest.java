@@ -47,10 +47,14 @@ class LastingMembersTest {
 
   private static void deliver(TestMesh mesh, Owner owner, Label label) {
     try (Enforcer sidecar = mesh.newProcess("job");
-        Program program = new Program(sidecar.gate(), owner)) {
+        Program program = new Program(sidecar, owner)) {
       Gate gate = sidecar.gate();
       try (var handOver =
-          program.peer().handOver(gate.open(label, "test", null), label, stuck -> {})) {
+          program
+              .peer()
+              .exit()
+              .begin(gate.open(label, "test", null), label, stuck -> {})
+              .orThrow()) {
         assertThat(handOver.denial()).isNull();
       }
     }
@@ -58,7 +62,7 @@ class LastingMembersTest {
 
   private static Verdict toAds(TestMesh mesh, Owner owner) {
     try (Enforcer sidecar = mesh.newProcess("job");
-        Program program = new Program(sidecar.gate(), owner)) {
+        Program program = new Program(sidecar, owner)) {
       Zone sent = Program.received(program.peer(), "test");
       return mesh.policy().destination("ads").check(sent.label());
     }

@@ -1,6 +1,6 @@
 package dev.pmesh.sidecar;
 
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.jdbc.Fixtures;
 import dev.pmesh.jdbc.GuardedDataSource;
 import java.nio.file.Path;
@@ -70,8 +70,8 @@ class SidecarSqlContractTest extends ProgramContract {
     } catch (PSQLException e) {
       String detail = e.getServerErrorMessage().getDetail();
       throw switch (e.getSQLState()) {
-        case "42501" -> Peer.outcome(detail, null);
-        case "53000" -> Peer.outcome(null, detail);
+        case "42501" -> Link.outcome(detail, null);
+        case "53000" -> Link.outcome(null, detail);
         default -> e;
       };
     }

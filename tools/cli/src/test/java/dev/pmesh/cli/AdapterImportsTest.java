@@ -46,7 +46,6 @@ class AdapterImportsTest {
   /** What still has more than the interface, and why. This list may only shrink. */
   private static final Map<String, String> EXEMPT =
       Map.of(
-          "/exits/Peer.java", "the query engine takes its gate from it",
           "/http/SessionLabels.java", "it holds the labels of Tomcat's hooks",
           "/kafka/admin/", "the admin's commands, which move no record",
           "/kafka/internal/call/", "it waits for a handler's tasks, of which the agent tells it",

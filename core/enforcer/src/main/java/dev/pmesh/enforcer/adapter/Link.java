@@ -46,6 +46,12 @@ public interface Link {
    */
   Decision<Void> send(Zone zone, Label label);
 
+  /**
+   * Whether the policy held now forbids the peer a label, so that long work for it can stop early.
+   * It audits nothing, and is false while there is no lease.
+   */
+  boolean forbids(Label label);
+
   /** The peer as a place that checks nothing. */
   Exit exit();
 

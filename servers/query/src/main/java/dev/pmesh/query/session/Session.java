@@ -1,6 +1,5 @@
 package dev.pmesh.query.session;
 
-import dev.pmesh.exits.Peer;
 import dev.pmesh.query.wire.Link;
 import dev.pmesh.query.wire.Message;
 import java.sql.SQLException;
@@ -22,7 +21,12 @@ final class Session {
   private boolean skipping;
 
   Session(
-      Link link, Peer peer, Warehouse warehouse, ServerVersion version, int processId, int secret) {
+      Link link,
+      dev.pmesh.enforcer.adapter.Link peer,
+      Warehouse warehouse,
+      ServerVersion version,
+      int processId,
+      int secret) {
     this.link = link;
     this.version = version;
     this.processId = processId;

@@ -2,7 +2,6 @@ package dev.pmesh.query.session;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.query.wire.Framer;
 import dev.pmesh.query.wire.Link;
@@ -38,7 +37,7 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
 
   /** Says who is at the other end of a connection. */
   public interface Admission {
-    Peer admit(Link link) throws SQLException;
+    dev.pmesh.enforcer.adapter.Link admit(Link link) throws SQLException;
   }
 
   /**
@@ -61,7 +60,7 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
 
   @Override
   public void connected(Link link) {
-    Peer peer;
+    dev.pmesh.enforcer.adapter.Link peer;
     try {
       peer = admission.admit(link);
     } catch (SQLException stranger) {

@@ -7,7 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.grpc.EventLoop;
 import dev.pmesh.grpc.MeshGrpc;
 import dev.pmesh.grpc.ProgramGrpc;
@@ -76,8 +76,8 @@ public final class GrpcProxy implements Door.Service, Closeable {
             .start();
   }
 
-  private @Nullable Peer caller(Attributes transport, Metadata headers) {
-    Peer caller = program.peer(headers.get(Relay.TOKEN));
+  private @Nullable Link caller(Attributes transport, Metadata headers) {
+    Link caller = program.peer(headers.get(Relay.TOKEN));
     // A program may pass on all the metadata that it was given.
     Relay.strip(headers);
     return tunnels.contains(transport.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)) ? caller : null;

@@ -2,10 +2,9 @@ package dev.pmesh.sidecar.http;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.sidecar.program.Line;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -37,7 +36,7 @@ final class HttpLine extends SocketHolder {
           Pattern.CASE_INSENSITIVE);
 
   private final Line line;
-  private @Nullable Peer program;
+  private @Nullable Link program;
   private @Nullable Zone zone;
   private boolean written;
   private volatile boolean heard;
@@ -60,7 +59,7 @@ final class HttpLine extends SocketHolder {
     readsAhead = !line.peek(4).equals("CONN");
   }
 
-  void beginExchange(Peer with, Zone in) {
+  void beginExchange(Link with, Zone in) {
     program = with;
     zone = in;
     heard = false;
@@ -106,7 +105,7 @@ final class HttpLine extends SocketHolder {
 
   /** Raises the zone by all that the program has got by now. */
   void receive(String method) {
-    Denial.requireNone(requireNonNull(program).receive(requireNonNull(zone), method, () -> null));
+    requireNonNull(program).receive(requireNonNull(zone), method, () -> null).orThrow();
   }
 
   /**

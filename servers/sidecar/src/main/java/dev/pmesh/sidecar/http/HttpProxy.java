@@ -14,7 +14,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.sidecar.program.Departure;
 import dev.pmesh.sidecar.program.Door;
@@ -194,7 +194,7 @@ public final class HttpProxy implements Door.Service {
   private boolean exchange(ClassicHttpRequest request, Connection connection, HttpLine line)
       throws HttpException, IOException, InterruptedException {
     Header token = request.getFirstHeader(Program.TOKEN);
-    Peer peer = program.peer(token == null ? null : token.getValue());
+    Link peer = program.peer(token == null ? null : token.getValue());
     Zone zone = Program.received(peer, "HTTP");
     line.beginExchange(peer, zone);
     AtomicReference<InputStream> reading = new AtomicReference<>(InputStream.nullInputStream());
@@ -326,7 +326,7 @@ public final class HttpProxy implements Door.Service {
           outcome instanceof BlockedException
               ? "403 Forbidden\r\nPmesh-Blocked: "
               : "503 Service Unavailable\r\nPmesh-Refused: ";
-      answer(line, head + Peer.token(outcome), String.valueOf(outcome.getMessage()));
+      answer(line, head + Link.token(outcome), String.valueOf(outcome.getMessage()));
     } else if (failure instanceof IOException && !(failure instanceof MessageConstraintException)) {
       answer(line, "502 Bad Gateway", "the call failed with " + failure.getClass().getSimpleName());
     } else {

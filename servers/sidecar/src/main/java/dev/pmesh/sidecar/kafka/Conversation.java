@@ -4,7 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.kafka.internal.label.LabelReader;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sidecar.program.Line;
@@ -84,7 +84,7 @@ final class Conversation {
   private final Line line;
   private final BrokerLine broker;
   private final LabelReader labels;
-  private final Peer program;
+  private final Link program;
   private boolean splitsBatches;
 
   Conversation(KafkaProxy proxy, Line line, BrokerLine broker, LabelReader labels) {
@@ -180,7 +180,7 @@ final class Conversation {
   }
 
   private Zone newZone() {
-    return program.gate().open(Label.PUBLIC, "Kafka", null);
+    return program.boundary().open(Label.PUBLIC, "Kafka");
   }
 
   /** Puts the sidecar in the brokers' place. */

@@ -68,9 +68,9 @@ public final class KafkaProxy implements Closeable {
       throws IOException {
     this.program = program;
     this.owner = owner;
-    this.transactions = new Transactions(program.gate());
-    this.closedTopics = new ClosedTopics(program.gate());
-    this.guard = new Guard(program.gate(), new Clients(own, brokers, Clients.Proof.MARK));
+    this.transactions = new Transactions(program.boundary());
+    this.closedTopics = new ClosedTopics(program.boundary());
+    this.guard = new Guard(program.boundary(), new Clients(own, brokers, Clients.Proof.MARK));
     this.tls = own.sslContext(peer -> peer.role() == Role.STORE);
     List<HostAndPort> all =
         Splitter.on(',').trimResults().splitToStream(brokers).map(HostAndPort::fromString).toList();

@@ -6,13 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Decision;
+import dev.pmesh.enforcer.adapter.Link;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.internal.label.LabelHeader;
+import dev.pmesh.kafka.internal.label.RecordItem;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import dev.pmesh.sidecar.program.Program;
 import java.io.IOException;
 import java.util.HashMap;
@@ -20,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -48,21 +48,19 @@ final class Produce {
   private static final short ALL_COPIES = -1;
 
   private final KafkaProxy proxy;
-  private final Gate gate;
   private final ProduceRequestData request;
   private final boolean splitsBatches;
   private final Map<String, Writer> writersByToken = new HashMap<>();
   private final Map<TopicPartition, Lane> lanes = new LinkedHashMap<>();
 
   /** The program or one of its requests, and the label of what it sends now. */
-  private record Writer(Peer peer, Zone zone) {}
+  private record Writer(Link peer, Zone zone) {}
 
   /**
    * @param splitsBatches whether the client halves a batch when it is asked to
    */
   Produce(KafkaProxy proxy, ProduceRequestData request, boolean splitsBatches) {
     this.proxy = proxy;
-    this.gate = proxy.guard.gate();
     this.request = request;
     this.splitsBatches = splitsBatches && request.acks() != 0;
     for (TopicProduceData topic : request.topicData()) {
@@ -146,7 +144,7 @@ final class Produce {
   }
 
   private Writer writer(String token, Topic topic) {
-    Peer peer = proxy.program.peer(token);
+    Link peer = proxy.program.peer(token);
     Zone zone = Program.received(peer, topic.name);
     zone.join(proxy.transactions.floor(request.transactionalId()), "an earlier transaction");
     return new Writer(peer, zone);
@@ -165,17 +163,16 @@ final class Produce {
             token == null || token.value() == null ? "" : new String(token.value(), UTF_8),
             first -> writer(first, topic));
     Zone zone = writer.zone;
-    Policy policy = gate.policy();
     Label label = zone.label();
     byte[] key = Utils.toNullableArray(record.key());
     byte[] value = Utils.toNullableArray(record.value());
-    var written = new ProducerRecord<>(topic.name, null, key, value, headers);
-    Denial denial = topic.tryWrite(gate, policy, zone, label, written);
-    if (denial != null) {
-      return denial;
+    Decision<Store.Write> decision =
+        topic.store.prepare(zone, label, RecordItem.of(key, value, headers));
+    if (!(decision instanceof Decision.Allowed<Store.Write> allowed)) {
+      return decision.denial();
     }
-    proxy.transactions.wrote(request.transactionalId(), writer.peer, topic, label, headers);
-    LabelHeader.add(headers, key, value, topic, label, policy);
+    proxy.transactions.wrote(request.transactionalId(), writer.peer, allowed.value());
+    LabelHeader.add(headers, key, value, allowed.value());
     to.append(record.timestamp(), key, value, headers.toArray());
     return null;
   }

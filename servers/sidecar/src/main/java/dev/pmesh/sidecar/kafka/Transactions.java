@@ -1,11 +1,10 @@
 package dev.pmesh.sidecar.kafka;
 
 import dev.pmesh.enforcer.BlockedException;
-import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.adapter.Store;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
 import java.io.IOException;
 import java.util.Map;
@@ -37,7 +36,7 @@ final class Transactions {
    */
   private static final Pattern STREAMS = Pattern.compile("-StreamThread-\\d+-producer$");
 
-  private record Write(Peer writer, Store.Write sealed) {}
+  private record Write(Link writer, Store.Write sealed) {}
 
   private static final class Open {
     final Set<Write> writes = ConcurrentHashMap.newKeySet();
@@ -72,7 +71,7 @@ final class Transactions {
     return transaction == null ? Label.PUBLIC : transaction.floor;
   }
 
-  void wrote(@Nullable String id, Peer writer, Store.Write sealed) {
+  void wrote(@Nullable String id, Link writer, Store.Write sealed) {
     Open transaction = id == null ? null : open.get(id);
     if (transaction != null) {
       transaction.writes.add(new Write(writer, sealed));
@@ -114,7 +113,7 @@ final class Transactions {
     Zone zone = boundary.open(Label.PUBLIC, "commit");
     try {
       for (Write write : transaction.writes) {
-        Denial.requireNone(write.writer.receive(zone, "commit", () -> null));
+        write.writer.receive(zone, "commit", () -> null).orThrow();
       }
       Label label = zone.label();
       for (Write write : transaction.writes) {

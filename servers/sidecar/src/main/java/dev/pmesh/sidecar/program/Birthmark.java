@@ -35,7 +35,7 @@ public final class Birthmark {
     if (owner.run() == null) {
       return Map.of(VARIABLE, own, STARTER, Proc.nameOf(ProcessHandle.current()));
     }
-    Destination service = enforcer.gate().self().under(enforcer.gate().policy());
+    Destination service = enforcer.boundary().policy().destination(enforcer.service());
     List<ProcessHandle> processes = owner.processes();
     Set<String> neighbours =
         processes.stream()

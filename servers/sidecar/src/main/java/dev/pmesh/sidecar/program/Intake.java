@@ -8,7 +8,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -70,7 +70,7 @@ final class Intake implements AutoCloseable {
   }
 
   /** One request's part of the program's work. Once that has ended, it stands for the whole. */
-  final class View implements Peer.Memory {
+  final class View implements Link.Memory {
     private volatile @Nullable Held request;
 
     private View(@Nullable Held request) {

@@ -1,8 +1,8 @@
 package dev.pmesh.sidecar.program;
 
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.exits.HandOver;
-import dev.pmesh.exits.Peer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,16 +69,15 @@ public final class Line {
    *
    * @throws FlowException if the program may not have them
    */
-  public void handOver(Peer program, Zone zone, ByteBuffer bytes) throws IOException {
+  public void handOver(Link program, Zone zone, ByteBuffer bytes) throws IOException {
     handOver(program, zone, bytes, null);
   }
 
   /** The same for a message that is read only when whole, with a check before its last byte. */
-  public void handOver(Peer program, Zone zone, ByteBuffer bytes, @Nullable Runnable lastCheck)
+  public void handOver(Link program, Zone zone, ByteBuffer bytes, @Nullable Runnable lastCheck)
       throws IOException {
-    HandOver handOver = program.handOver(zone, zone.label(), stuck -> cut());
+    HandOver handOver = program.exit().begin(zone, zone.label(), stuck -> cut()).orThrow();
     try (handOver) {
-      handOver.require();
       if (lastCheck != null) {
         write(bytes.duplicate().limit(bytes.limit() - 1));
         lastCheck.run();

@@ -2,12 +2,13 @@ package dev.pmesh.sidecar.program;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Longs;
-import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.spi.Registry;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
@@ -34,19 +35,19 @@ public final class Program implements Closeable {
 
   private final Gate gate;
   private final Intake intake;
-  private final Peer whole;
-  private final Map<String, Peer> requests = new ConcurrentHashMap<>();
+  private final Link whole;
+  private final Map<String, Link> requests = new ConcurrentHashMap<>();
 
   /** One request to the program. Its token stands for it until it is closed. */
   public final class Request implements AutoCloseable {
     private final @Nullable String token;
-    private final Peer peer;
+    private final Link peer;
     private final Intake.View view;
 
     private Request(@Nullable String token, Intake.View view) {
       this.token = token;
       this.view = view;
-      this.peer = Peer.program(gate, view);
+      this.peer = gate.boundary().programLink(view);
     }
 
     /** Null unless the service is stateless. */
@@ -54,7 +55,7 @@ public final class Program implements Closeable {
       return token;
     }
 
-    public Peer peer() {
+    public Link peer() {
       return peer;
     }
 
@@ -73,12 +74,12 @@ public final class Program implements Closeable {
   }
 
   /**
-   * The program of the gate's service.
+   * The program of the enforcer's service.
    *
    * @throws IllegalArgumentException if the policy gives that service no purposes
    */
-  public Program(Gate gate, Owner owner) {
-    this.gate = gate;
+  public Program(Enforcer enforcer, Owner owner) {
+    this.gate = enforcer.gate();
     Policy policy = gate.policy();
     Destination service = gate.self().under(policy);
     Preconditions.checkArgument(
@@ -95,7 +96,7 @@ public final class Program implements Closeable {
       }
     }
     this.intake = new Intake(gate, pastOf(owner, policy));
-    this.whole = Peer.program(gate, intake.whole);
+    this.whole = gate.boundary().programLink(intake.whole);
   }
 
   private @Nullable Past pastOf(Owner owner, Policy policy) {
@@ -124,21 +125,21 @@ public final class Program implements Closeable {
 
   /** Blocks a call to a name that the sidecar was not given, and waits for the audit. */
   public FlowException unknownDestination(String name, Zone zone) {
-    return gate.reject(gate.self().name(), name, "unknown destination", zone.id()).await();
+    return gate.boundary().rejectUnknown(zone, name).await();
   }
 
-  public Gate gate() {
-    return gate;
+  public Boundary boundary() {
+    return gate.boundary();
   }
 
   /** The program as a whole. */
-  public Peer peer() {
+  public Link peer() {
     return whole;
   }
 
   /** The request that a token stands for, or else the program as a whole. */
-  public Peer peer(@Nullable String token) {
-    Peer request = token == null ? null : requests.get(token);
+  public Link peer(@Nullable String token) {
+    Link request = token == null ? null : requests.get(token);
     return request == null ? peer() : request;
   }
 
@@ -167,9 +168,9 @@ public final class Program implements Closeable {
    *
    * @throws FlowException if the service may no longer hold that
    */
-  public static Zone received(Peer from, String reference) {
-    Zone zone = from.gate().open(Label.PUBLIC, from.name(), null);
-    Denial.requireNone(from.receive(zone, reference, () -> null));
+  public static Zone received(Link from, String reference) {
+    Zone zone = from.boundary().open(Label.PUBLIC, from.name());
+    from.receive(zone, reference, () -> null).orThrow();
     return zone;
   }
 }

@@ -3,9 +3,9 @@ package dev.pmesh.kafka.internal.client;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zones;
+import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.List;
@@ -34,14 +34,14 @@ public final class Durability {
   private static final Duration REFUSED_FOR = Duration.ofSeconds(2);
   private static final Duration UNKNOWN_FOR = Duration.ofMillis(500);
 
-  private final Gate gate;
+  private final Boundary boundary;
   private final Clients clients;
   private final TopicNeeds needs = TopicNeeds.onStockBrokers();
   private final LoadingCache<String, Watched> topics =
       CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(Watched::new));
 
-  public Durability(Gate gate, Clients clients) {
-    this.gate = gate;
+  public Durability(Boundary boundary, Clients clients) {
+    this.boundary = boundary;
     this.clients = clients;
   }
 
@@ -58,10 +58,10 @@ public final class Durability {
     }
     Watched watched = topics.getUnchecked(topic);
     watched.refresh();
-    if (!gate.observes()) {
+    if (!boundary.observes()) {
       Optional<String> flaw = watched.await(patience);
       if (flaw.isPresent()) {
-        throw gate.refusal(RefusedException.Reason.UNTRACEABLE, flaw.get());
+        throw boundary.refusal(RefusedException.Reason.UNTRACEABLE, flaw.get());
       }
     }
   }
@@ -120,7 +120,7 @@ public final class Durability {
         }
         flaw = now;
         heard.countDown();
-        pause = now.isPresent() && !gate.observes() ? REFUSED_FOR : TRUSTED_FOR;
+        pause = now.isPresent() && !boundary.observes() ? REFUSED_FOR : TRUSTED_FOR;
       } catch (RuntimeException e) {
         failure = e;
       } finally {

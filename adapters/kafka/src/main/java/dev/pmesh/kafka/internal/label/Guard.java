@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.internal.label;
 
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.kafka.internal.client.Durability;
@@ -16,10 +15,10 @@ public final class Guard {
   private final Durability durability;
   private final Map<String, Topic> topics = new ConcurrentHashMap<>();
 
-  public Guard(Gate gate, Clients clients) {
-    this.boundary = gate.boundary();
+  public Guard(Boundary boundary, Clients clients) {
+    this.boundary = boundary;
     this.clients = clients;
-    this.durability = new Durability(gate, clients);
+    this.durability = new Durability(boundary, clients);
   }
 
   public Boundary boundary() {
