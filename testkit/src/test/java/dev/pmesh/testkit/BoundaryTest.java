@@ -155,8 +155,10 @@ class BoundaryTest {
   void aBatchJudgesALabelOnceAndCountsEachItem() {
     batch.refresh();
     List<Screened> items =
-        IntStream.range(0, 100).mapToObj(i -> screen(item("" + i, "v"), city)).toList();
-    assertThat(items.stream().distinct()).hasSize(1);
+        IntStream.range(0, 100)
+            .mapToObj(i -> screen(item("" + i, "v"), i % 3 == 0 ? Label.PUBLIC : city))
+            .toList();
+    assertThat(items.stream().distinct()).hasSize(2);
     assertThat(reader.label()).isEqualTo(Label.PUBLIC);
     batch.admit(reader, items).orThrow();
     assertThat(reader.label()).isEqualTo(city);
@@ -242,6 +244,18 @@ class BoundaryTest {
     read.readAbsence(reader, item("1", null)).orThrow();
     prepare(of(2, city), item("1", null)).orThrow();
     assertThat(read.readAbsence(reader, item("1", null))).isInstanceOf(Decision.Blocked.class);
+  }
+
+  @Test
+  void anErasedMembersItemCanBeRemovedFromAStoreThatNeedsHerConsent() {
+    mesh.apply(
+        CONSENT.replace(
+                "cache: {kind: table, carrier: true}", "cache: {kind: table, purposes: [ads]}")
+            + "subjects: {cache: key}\n");
+    prepare(city, ITEM).orThrow();
+    mesh.erase(1);
+    assertThat(prepare(Label.PUBLIC, ITEM)).isInstanceOf(Decision.Blocked.class);
+    prepare(Label.PUBLIC, item("1", null)).orThrow();
   }
 
   @Test

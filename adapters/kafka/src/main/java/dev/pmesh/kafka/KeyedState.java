@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.adapter.Item;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.kafka.internal.call.Refusals;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.Topic;
@@ -186,7 +187,11 @@ public final class KeyedState<K, V> implements AutoCloseable {
   }
 
   private void touch(Zone zone, Bytes key, Entry entry) {
-    topic.store.readLabelled(zone, Item.of(key.get(), entry.value()), entry.label()).orThrow();
+    Item item = Item.of(key.get(), entry.value());
+    Store.Rules rules = topic.store.rules();
+    // A key's label only rises, so a block for her sake would keep others from this key for good.
+    boolean isKept = rules.isErased(item, entry.label()) && !rules.hasErasedKeys();
+    topic.store.readLabelled(zone, isKept ? Item.of(null, null) : item, entry.label()).orThrow();
   }
 
   private Bytes bytes(K key) {

@@ -212,7 +212,7 @@ public final class Gate {
    * counts as made at that moment, and does not read the clock again.
    */
   @CheckReturnValue
-  public @Nullable Denial trySend(Policy held, Zone zone, Label label, Target target) {
+  @Nullable Denial trySend(Policy held, Zone zone, Label label, Target target) {
     return judge.leave(held, label, target, zone, "");
   }
 
@@ -249,12 +249,12 @@ public final class Gate {
    * The denial need not settle before {@link #flushBlocks}.
    */
   @CheckReturnValue
-  public @Nullable Denial tryScreen(Label label, Target target, String source, String reference) {
+  @Nullable Denial tryScreen(Label label, Target target, String source, String reference) {
     return tryCheck(label, target, source, reference, gathered);
   }
 
   /** Sends the blocks of {@link #tryScreen} to the audit, without waiting. */
-  public void flushBlocks() {
+  void flushBlocks() {
     denials.audit().flush();
   }
 
@@ -268,7 +268,7 @@ public final class Gate {
 
   /** See {@link #check} and {@link #trySend(Policy, Zone, Label, Target)}. */
   @CheckReturnValue
-  public @Nullable Denial tryCheck(
+  @Nullable Denial tryCheck(
       Policy held, Label label, Target target, String source, String reference) {
     return judge.check(held, label, target, source, null, reference, denials, List.of());
   }

@@ -97,7 +97,10 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
     try {
       Policy policy = gate.policy();
       StoreRules rules = under(policy);
-      Label checked = rules.onWrite(label, item);
+      // Unlike a log's tombstone, a removal that no member's data went into stores nothing of hers.
+      boolean storesNothing =
+          marks != null && item.value() == null && label.subjects().equals(Subjects.NOBODY);
+      Label checked = storesNothing ? label : rules.onWrite(label, item);
       if (raisesMarks(policy, checked, item)) {
         return prepare(zone, label, item);
       }

@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.internal.store.StoreRules;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class Screening implements ReadBatch {
 
   private final Gate gate;
   private final @Nullable Passed[] recent = new Passed[1 << SLOT_BITS];
+  private final List<Passed> distinct = new ArrayList<>();
   private Policy policy = Policy.EMPTY;
   private boolean remembersAny;
   private boolean gathered;
@@ -37,6 +39,9 @@ final class Screening implements ReadBatch {
 
     /** Whether the rules forbid it, and the audit has that. */
     final boolean observed;
+
+    /** How many items of the batch that is being admitted it stands for. */
+    int admitting;
 
     Passed(GuardedStore store, long version, Item item, Label own, Label label, boolean observed) {
       this.store = store;
@@ -150,10 +155,7 @@ final class Screening implements ReadBatch {
 
   @Override
   public boolean stands(List<Screened> items) {
-    return stands(gate.policy(), items);
-  }
-
-  private static boolean stands(Policy held, List<Screened> items) {
+    Policy held = gate.policy();
     Screened last = null;
     for (Screened item : items) {
       if (item != last && !((Passed) item).stands(held)) {
@@ -167,65 +169,61 @@ final class Screening implements ReadBatch {
   @Override
   public Decision<Void> admit(Zone zone, List<Screened> items) {
     try {
-      Policy held = gate.policy();
-      Denial denial = stands(held, items) ? tryTogether(held, zone, items) : stale();
-      if (denial == null) {
-        join(zone, items);
+      for (Screened item : items) {
+        if (((Passed) item).admitting++ == 0) {
+          distinct.add((Passed) item);
+        }
       }
-      return Decision.of(denial);
+      return Decision.of(tryAdmit(gate.policy(), zone));
     } catch (RefusedException noLease) {
       return new Decision.Refused<>(noLease);
+    } finally {
+      for (Passed each : distinct) {
+        each.admitting = 0;
+      }
+      distinct.clear();
     }
   }
 
-  /** It is not counted, since the adapter goes on at once. */
-  private static Denial stale() {
-    return Denial.of(new RefusedException(RefusedException.Reason.STALE_POLICY));
+  private @Nullable Denial tryAdmit(Policy held, Zone zone) {
+    Label own = zone.label();
+    Label all = own;
+    for (Passed each : distinct) {
+      if (!each.stands(held)) {
+        // It is not counted, since the adapter goes on at once.
+        return Denial.of(new RefusedException(RefusedException.Reason.STALE_POLICY));
+      }
+      all = all.join(each.label);
+    }
+    boolean several = distinct.size() > 1;
+    Denial denial = several && !gate.self().allows(held, all) ? tryTogether(held, zone) : null;
+    if (denial != null) {
+      return denial;
+    }
+    // A zone that was opened for the batch has all its labels, and one join tells it of the read.
+    boolean hasAll = several && all == own;
+    if (hasAll) {
+      zone.join(own, distinct.get(0).store.bareName);
+    }
+    for (Passed each : distinct) {
+      gate.countRead(each.store.origin, each.label, each.admitting);
+      if (!hasAll) {
+        zone.join(each.label, each.store.bareName);
+      }
+    }
+    return null;
   }
 
-  private @Nullable Denial tryTogether(Policy held, Zone zone, List<Screened> items) {
-    if (items.size() < 2) {
-      return null;
-    }
-    // The zone often has them all already, and then this makes no new label.
-    Label all = zone.label();
-    for (Screened item : items) {
-      all = all.join(item.label());
-    }
-    if (gate.self().allows(held, all)) {
-      return null;
-    }
-    Label joined = Label.joinAll(items.stream().map(Screened::label).toList());
+  private @Nullable Denial tryTogether(Policy held, Zone zone) {
+    Label joined = Label.joinAll(distinct.stream().map(Passed::label).toList());
     if (gate.self().allows(held, joined)) {
       return null;
     }
     List<AuditEvent.Entry> parts =
-        items.stream()
-            .map(Passed.class::cast)
-            .map(item -> new AuditEvent.Entry(item.store.bareName, item.label.withoutSubjects()))
+        distinct.stream()
+            .map(each -> new AuditEvent.Entry(each.store.bareName, each.label.withoutSubjects()))
             .distinct()
             .toList();
-    return gate.tryCheck(held, joined, ((Passed) items.get(0)).store.name(), zone.id(), parts);
-  }
-
-  private void join(Zone zone, List<Screened> items) {
-    Passed run = null;
-    int length = 0;
-    for (Screened item : items) {
-      if (item != run) {
-        join(zone, run, length);
-        run = (Passed) item;
-        length = 0;
-      }
-      length++;
-    }
-    join(zone, run, length);
-  }
-
-  private void join(Zone zone, @Nullable Passed run, int length) {
-    if (run != null) {
-      gate.countRead(run.store.origin, run.label, length);
-      zone.join(run.label, run.store.bareName);
-    }
+    return gate.tryCheck(held, joined, distinct.get(0).store.name(), zone.id(), parts);
   }
 }
