@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,6 +26,12 @@ final class MemoryRegistry implements Registry {
 
   MemoryRegistry(BooleanSupplier reachable) {
     this.reachable = reachable;
+  }
+
+  /** All processes of a test are of one build. */
+  @Override
+  public boolean mayWrite(Format format, int version) {
+    return version <= format.newest();
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.pmesh.policy.LabelFormatException;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Subjects;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -172,7 +173,8 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
   }
 
   private @Nullable Denial tryWrite(Policy policy, Zone zone, Label label) {
-    if (!policy.knows(label)) {
+    // A reader of an earlier build would take a stamp that it cannot read for a damaged one.
+    if (!policy.knows(label) || !gate.registry().mayWrite(Format.KAFKA_HEADER, Stamp.FORMAT)) {
       return gate.refuse(Reason.STALE_POLICY);
     }
     return under(policy).survivesCompaction(label)

@@ -8,12 +8,14 @@ import dev.pmesh.audit.AuditNode;
 import dev.pmesh.audit.store.LocalDisk;
 import dev.pmesh.control.root.RootNode;
 import dev.pmesh.control.rpc.Expiries;
+import dev.pmesh.control.rpc.FormatCheck;
 import dev.pmesh.control.rpc.RegistryService;
 import dev.pmesh.control.rpc.Replies;
 import dev.pmesh.control.warden.AuditHandover;
 import dev.pmesh.control.warden.WardenNode;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.FormatsRead;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.internal.link.Directories;
@@ -125,6 +127,7 @@ public final class ControlNode implements Closeable {
   public NodeStatus status() {
     NodeStatus.Builder status = NodeStatus.newBuilder().setReachable(true);
     status.setNode(Directories.endpoint(new Member(config.name(), config.address())));
+    status.setFormats(FormatsRead.THIS_BUILD.text());
     if (root != null) {
       status.setRoot(root.report()).setAsRoot(root.status()).setStalled(root.isStalled());
     }
@@ -230,8 +233,11 @@ public final class ControlNode implements Closeable {
       services.add(new RegistryService(warden::forward));
     }
     parts.register(this::closeAudit);
+    var formats =
+        new FormatCheck(() -> directory().orElseGet(Directory::getDefaultInstance).getFormats());
     Listener listener =
-        parts.register(new Listener(config, credentials, services, expiries, this::auditNode));
+        parts.register(
+            new Listener(config, credentials, services, expiries, formats, this::auditNode));
     if (root != null) {
       root.start();
     }

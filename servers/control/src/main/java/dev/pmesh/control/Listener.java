@@ -6,6 +6,7 @@ import dev.pmesh.audit.AuditNode;
 import dev.pmesh.audit.SharedPort;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.Expiries;
+import dev.pmesh.control.rpc.FormatCheck;
 import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.tls.Credentials;
@@ -45,6 +46,7 @@ final class Listener implements Closeable {
       Credentials credentials,
       List<BindableService> services,
       Expiries expiries,
+      FormatCheck formats,
       Supplier<@Nullable AuditNode> audit)
       throws IOException {
     HostAndPort address = HostAndPort.fromString(config.address());
@@ -61,7 +63,8 @@ final class Listener implements Closeable {
             .fallbackHandlerRegistry(mounted);
     services.forEach(
         service ->
-            builder.addService(ServerInterceptors.intercept(service, expiries, new Access())));
+            builder.addService(
+                ServerInterceptors.intercept(service, expiries, formats, new Access())));
     server = builder.build().start();
   }
 

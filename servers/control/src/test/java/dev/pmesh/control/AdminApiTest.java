@@ -342,6 +342,7 @@ class AdminApiTest {
                     "Revoke",
                     "AddRoots",
                     "Found",
+                    "Upgrade",
                     "Consents/Stamp",
                     "Consents/Before",
                     "Consents/Change",

@@ -19,6 +19,7 @@ import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.NodeStatus;
 import dev.pmesh.protocol.wire.RootReport;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ final class Plane implements AutoCloseable {
   private final Map<String, List<String>> cells = new TreeMap<>();
   private final Map<String, Child> nodes = new TreeMap<>();
   private final List<AutoCloseable> others = new ArrayList<>();
+  private Path build;
 
   Plane(Path dir, int rootCount) {
     this(dir, rootCount, NodeConfig.DEFAULT_TERM, NodeConfig.DEFAULT_RESERVE);
@@ -161,7 +163,19 @@ final class Plane implements AutoCloseable {
 
   private Launch command(String name, Class<?> main, List<String> args) {
     List<String> quickStart = List.of("-XX:TieredStopAtLevel=1");
-    return Jvm.launch(name, dir.resolve("logs"), 256, quickStart, main.getName(), args);
+    Launch launch = Jvm.launch(name, dir.resolve("logs"), 256, quickStart, main.getName(), args);
+    if (build == null) {
+      return launch;
+    }
+    List<String> command = new ArrayList<>(launch.command());
+    int path = command.indexOf("-cp") + 1;
+    command.set(path, build + File.pathSeparator + command.get(path));
+    return new Launch(name, command, launch.dir());
+  }
+
+  /** Processes started from now on have these classes in place of this build's. Null ends that. */
+  void useBuild(Path classes) {
+    build = classes;
   }
 
   Child node(String name) {

@@ -3,9 +3,12 @@ package dev.pmesh.enforcer.link;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.Format;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.wire.Formats;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -20,6 +23,7 @@ public final class RemoteRegistry implements Registry {
   private final RegistryClient client;
   private final RegistryClient forLists;
   private final @Nullable HeldReserve reserve;
+  private volatile Formats formats = Formats.getDefaultInstance();
 
   public RemoteRegistry(RegistryClient client) {
     this(client, client, null);
@@ -34,6 +38,16 @@ public final class RemoteRegistry implements Registry {
     this.reserve = reserve;
     this.forLists = forLists;
     this.client = client;
+  }
+
+  /** Only from one thread. Roots that were restored may say less for a while. */
+  void learn(Formats inUse) {
+    formats = FormatsInUse.union(formats, inUse);
+  }
+
+  @Override
+  public boolean mayWrite(Format format, int version) {
+    return FormatsInUse.mayWrite(formats, format, version);
   }
 
   @Override

@@ -60,7 +60,7 @@ public final class WardenLink implements ControlLink {
   private final Credentials credentials;
   private final Channels channels;
   private final Channels leaseChannels;
-  private final Registry registry;
+  private final RemoteRegistry registry;
   private final Holder holder;
   private final Wills wills;
   private final Discovery discovery;
@@ -249,6 +249,7 @@ public final class WardenLink implements ControlLink {
     @Override
     public void directory(Directory directory) {
       Revoked.obey(directory.getRevoked());
+      registry.learn(directory.getFormats());
       if (directory.getReserveMillis() > 0 && !testate) {
         testate = true;
         long lineage = holder.lineage();

@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.spi;
 
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.Format;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,14 @@ public interface Registry {
    * since. A later value may then be lost, and so may raises of labels. Ask after the {@link #get}.
    */
   boolean mayBeOutdated(String key);
+
+  /**
+   * Whether every process that can still act reads this version of a format. It does not block, and
+   * once true it stays so. Until then, write the version before.
+   */
+  default boolean mayWrite(Format format, int version) {
+    return version <= format.baseline();
+  }
 
   /** Sets a value if the present one is the expected one. Null expects that there is none. */
   boolean compareAndSet(String key, byte @Nullable [] expected, byte[] value);

@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Failover;
@@ -40,6 +42,8 @@ import dev.pmesh.protocol.wire.RevokeRequest;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.UpgradeProgress;
+import dev.pmesh.protocol.wire.UpgradeRequest;
 import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
@@ -407,6 +411,37 @@ public final class AdminClient implements AutoCloseable {
           }
           return members;
         });
+  }
+
+  /**
+   * Moves the mesh to the newest formats that its control nodes read, for good, and returns once
+   * they may be written. It fails with FAILED_PRECONDITION while a process holds one back.
+   *
+   * @param without silent control nodes, and stores, that are gone for good
+   */
+  public void upgrade(Set<String> without, Consumer<FenceProgress> progress) {
+    long end = System.nanoTime() + forFences.toNanos();
+    UpgradeRequest request = UpgradeRequest.newBuilder().addAllWithout(without).build();
+    while (true) {
+      UpgradeProgress step = everLonger(QUICK.multipliedBy(2), admin -> admin.upgrade(request));
+      if (step.getDone()) {
+        return;
+      }
+      if (step.hasFence()) {
+        progress.accept(step.getFence());
+      }
+      if (System.nanoTime() - end > 0) {
+        throw Status.DEADLINE_EXCEEDED
+            .withDescription(
+                "the new formats are required, but not yet written, as some leases are older")
+            .asRuntimeException();
+      }
+    }
+  }
+
+  /** Whether every process that can still act reads this version. Once true, it stays so. */
+  public boolean mayWrite(Format format, int version) {
+    return FormatsInUse.mayWrite(directory().getFormats(), format, version);
   }
 
   /** The roots' whole state, as a root's {@code --restore} reads it. */

@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.internal.lease.Drift;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Histories;
@@ -18,12 +19,14 @@ import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.Formats;
 import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NewVersion;
 import dev.pmesh.protocol.wire.NewVersionOrBuilder;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.Position;
+import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
@@ -50,7 +53,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The policy and its history, approvals, the directory and the registry. Thread-safe. */
 public final class Ledger {
-  /** The version of commands and of {@link RootState}. */
+  /** The version of commands and of {@link RootState}, but see {@link FormatSteps}. */
   public static final int FORMAT = 1;
 
   private static final int OUTCOMES_KEPT = 20_000;
@@ -115,6 +118,7 @@ public final class Ledger {
 
   public Ledger(RootState state) {
     requireFormat(state.getFormat());
+    FormatSteps.requireReadable(state.getDirectory().getFormats());
     epoch = state.getEpoch();
     mayFollowAnother = state.getMayFollowAnother();
     records = new Records(state);
@@ -215,6 +219,10 @@ public final class Ledger {
   /** The reserves that hold up the fence of the current version. */
   public synchronized List<LeaseInfo> laggingReserves() {
     return reserves.below(inForce().edition());
+  }
+
+  public synchronized List<Reader> reserveHolders() {
+    return reserves.readers();
   }
 
   /** For a {@link Timekeeper}. Empty if there is no reserve to age. */
@@ -349,7 +357,7 @@ public final class Ledger {
   public synchronized RootState save() {
     RootState.Builder state =
         RootState.newBuilder()
-            .setFormat(FORMAT)
+            .setFormat(FormatSteps.stateFormat(view.directory))
             .setEpoch(epoch)
             .setMayFollowAnother(mayFollowAnother)
             .setLineage(view.lineage)
@@ -418,6 +426,8 @@ public final class Ledger {
           outcome.mergeFrom(choose(command.getChoices()));
           raiseLate(command.getPeerMarksMap());
         }
+        case REQUIRE_FORMATS -> requireFormats(command.getRequireFormats());
+        case WRITE_FORMATS -> publish(FormatSteps.write(view.directory, command.getWriteFormats()));
         case TICK -> reserves.age(command.getTick());
         case ANNOUNCE -> outcome.getRegistryBuilder().setAnnouncement(announce());
         case OUTLASTED -> forgetLongerTerms(command.getOutlasted());
@@ -534,6 +544,16 @@ public final class Ledger {
     }
   }
 
+  private void requireFormats(Formats added) {
+    if (!view.grants()) {
+      throw Seeds.suspended();
+    }
+    if (view.policy.version() > 0) {
+      ballots.publish(inForce());
+    }
+    publish(FormatSteps.require(view.directory, added, inForce().edition()));
+  }
+
   private long announce() {
     publish(view.directory.toBuilder().setAnnouncement(view.directory.getRevision() + 1).build());
     return view.directory.getAnnouncement();
@@ -636,6 +656,9 @@ public final class Ledger {
   }
 
   private void publish(Directory directory) {
+    if (!directory.getFormats().equals(view.directory.getFormats())) {
+      FormatSteps.requireReadable(directory.getFormats());
+    }
     if (directory.getRevokedAt() != view.directory.getRevokedAt()) {
       revoked = Revoking.keys(directory.getRevoked());
       // Any may have been given with the stolen key, since a control node's acts for every owner.
@@ -654,9 +677,12 @@ public final class Ledger {
   }
 
   private static void requireFormat(int format) {
-    if (format != FORMAT) {
+    if (format < FORMAT || format > Format.ROOTS_STATE.newest()) {
       throw new IllegalStateException(
-          "the roots' state has format " + format + ", and this release reads only " + FORMAT);
+          "the roots' state has format "
+              + format
+              + ", and this release reads only 1 to "
+              + Format.ROOTS_STATE.newest());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.pmesh.control.ledger;
 
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Revocations;
@@ -15,6 +16,7 @@ public final class Memory {
     return Directory.newBuilder()
         .addAllCells(directory.getCellsList())
         .setRevoked(directory.getRevoked())
+        .setFormats(FormatsInUse.union(directory.getFormats(), directory.getFormats()))
         .setResumedCategories(directory.getResumedCategories())
         .setResumedPurposes(directory.getResumedPurposes())
         .build();
@@ -26,8 +28,9 @@ public final class Memory {
   }
 
   public static Directory recall(Directory directory, Directory remembered) {
+    Directory withFormats = FormatSteps.recall(directory, remembered.getFormats());
     return Cells.recall(
-            Revoking.with(directory, remembered.getRevoked()), remembered.getCellsList())
+            Revoking.with(withFormats, remembered.getRevoked()), remembered.getCellsList())
         .toBuilder()
         .setResumedCategories(
             Math.max(directory.getResumedCategories(), remembered.getResumedCategories()))

@@ -3,6 +3,7 @@ package dev.pmesh.control.ledger;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.protocol.wire.LeaseInfo;
+import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.ReserveEntry;
 import dev.pmesh.protocol.wire.RootState;
@@ -72,6 +73,10 @@ final class Reserves {
         }
         entry = entry == null ? ReserveEntry.newBuilder().setHolder(report.getHolder()) : entry;
         entry.setName(report.getName()).setFollows(entry.getFollows() | report.getFollows());
+        if (!report.getFormats().isEmpty()) {
+          // A warden of an earlier build passes none on, and a process never changes its build.
+          entry.setFormats(report.getFormats());
+        }
         entries.put(report.getHolder(), lasting(entry, millis));
       }
       if (entry != null && report.getHolder() != FORGOTTEN) {
@@ -139,6 +144,15 @@ final class Reserves {
                     .setExpiresInMillis(TimeUnit.NANOSECONDS.toMillis(entry.getLeftNanos()))
                     .setReserve(true)
                     .build())
+        .toList();
+  }
+
+  /** The names and builds of all who may still act on a reserve. */
+  List<Reader> readers() {
+    return entries.values().stream()
+        .filter(entry -> entry.getFloor() != DEPARTED)
+        .map(e -> Reader.newBuilder().setName(e.getName()).setFormats(e.getFormats()).build())
+        .distinct()
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.control.ledger;
 
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.lease.Histories;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.wire.Directory;
@@ -24,11 +25,13 @@ public final class Seeds {
   public static RootState of(RootState newest, Founding founding, Duration longestTerm) {
     boolean anew = founding.getLossy() && newest.getPolicy().isEmpty();
     RootState.Builder seed =
-        anew
-            ? RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(RandomIds.draw())
-            : newest.toBuilder();
+        anew ? RootState.newBuilder().setLineage(RandomIds.draw()) : newest.toBuilder();
     long revision = newest.getDirectory().getRevision() + 1;
     Directory.Builder directory = seed.getDirectoryBuilder();
+    if (anew) {
+      seed.setFormat(
+          FormatSteps.stateFormat(directory.setFormats(FormatsInUse.ofThisBuild()).build()));
+    }
     if (founding.getLossy() && !anew) {
       seed.setSuspended(true).setBranch(founding.getGroup().getId());
       // Such a founding's epoch is the time of day at least.

@@ -31,6 +31,8 @@ import dev.pmesh.protocol.wire.RevokeRequest;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.UpgradeProgress;
+import dev.pmesh.protocol.wire.UpgradeRequest;
 import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
@@ -42,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
 /** The admin API, as any root serves it. {@link Access} has checked the caller's role. */
@@ -172,6 +175,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   }
 
   @Override
+  public void upgrade(UpgradeRequest request, StreamObserver<UpgradeProgress> out) {
+    Replies.one(out, () -> new UpgradeDesk(consensus, survey, channels).step(request));
+  }
+
+  @Override
   public void backup(Empty request, StreamObserver<Chunk> out) {
     Replies.chunks(out, () -> StateFile.encode(consensus.read().backUp()));
   }
@@ -195,6 +203,8 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     long fenced =
         Rosters.fenced(directory.getRoster(), nodes.stream().map(NodeStatus::getRoot).toList());
     status.setUnsettled(isUnsettled(status.getVersion(), nodes));
+    ledger.ifPresent(
+        known -> status.addAllFormats(new FormatCensus(known, nodes, Set.of()).formats()));
     LongUnaryOperator version = versions();
     for (NodeStatus node : nodes) {
       NodeStatus.Builder shown = status.addNodesBuilder().mergeFrom(node);
@@ -239,6 +249,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     grantor
         .setVersion(version.applyAsLong(grantor.getVersion()))
         .setClear(version.applyAsLong(grantor.getClear()))
+        .clearReaders()
         .clearHolders()
         .putAllHolders(holders)
         .getLaggingBuilderList()

@@ -5,6 +5,8 @@ import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.Replies;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.FormatsRead;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Chunk;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
@@ -19,6 +21,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -102,6 +105,14 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
                   || command.hasCell()
                   || command.hasRecalled()
                   || command.getShowing().getWarden().equals(Access.caller().name()));
+          // A root stops at an entry that it cannot read, so none may come of a warden's memory.
+          Optional<String> unreadable =
+              FormatsRead.THIS_BUILD.refusal(Role.CONTROL, command.getRecalled().getFormats());
+          if (unreadable.isPresent()) {
+            throw Status.FAILED_PRECONDITION
+                .withDescription("at the leading root, " + unreadable.get())
+                .asRuntimeException();
+          }
           return replica().submit(command);
         });
   }

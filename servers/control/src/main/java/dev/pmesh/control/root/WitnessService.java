@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Suspension;
+import dev.pmesh.control.rpc.FormatCheck;
 import dev.pmesh.control.rpc.Replies;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.DiskCount;
@@ -52,6 +53,7 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
           }
           RevocationDesk.recall(disk.getRevoked(), consensus, credentials);
           RecordedCount.Builder reply = compare(disk).toBuilder();
+          FormatCensus.hearStore(disk.getDisk(), FormatCheck.caller(), consensus);
           RevocationDesk.hear(disk, consensus).ifPresent(reply::setRevoked);
           return reply.build();
         });

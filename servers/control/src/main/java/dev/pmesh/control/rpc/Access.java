@@ -63,6 +63,7 @@ public final class Access implements ServerInterceptor {
           entry("Admin/SetCellState", Set.of(ADMIN)),
           entry("Admin/Revoke", Set.of(ADMIN)),
           entry("Admin/AddRoots", Set.of(ADMIN)),
+          entry("Admin/Upgrade", Set.of(ADMIN)),
           entry("Admin/Backup", Set.of(ADMIN)),
           entry("Admin/Approve", Set.of(OWNER)),
           entry("Admin/Waive", Set.of(OWNER)),

@@ -1,5 +1,6 @@
 package dev.pmesh.control.rpc;
 
+import dev.pmesh.protocol.internal.lease.FormatsRead;
 import dev.pmesh.protocol.internal.lease.Grantor;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.wire.GrantorStatus;
@@ -71,6 +72,7 @@ public final class LeaseEndpoint implements AutoCloseable {
 
   private final class Stream implements StreamObserver<LeaseRequest> {
     private final String holder;
+    private final FormatsRead formats = FormatCheck.caller();
     private final ServerCallStreamObserver<LeaseNotice> out;
     private Grantor.@Nullable Session session;
     private boolean heard;
@@ -120,7 +122,7 @@ public final class LeaseEndpoint implements AutoCloseable {
         return;
       }
       if (session == null) {
-        session = grantor.open(holder, this::send);
+        session = grantor.open(holder, formats, this::send, why -> end(FormatCheck.refusal(why)));
       }
       grantor.receive(session, request);
       if (++handled % (WINDOW / 2) == 0) {
@@ -136,9 +138,14 @@ public final class LeaseEndpoint implements AutoCloseable {
       if (unread <= WINDOW) {
         out.onNext(notice);
       } else {
+        end(Status.UNAVAILABLE.withDescription("too much left unread"));
+      }
+    }
+
+    private void end(Status why) {
+      if (!over) {
         over = true;
-        out.onError(
-            Status.UNAVAILABLE.withDescription("too much left unread").asRuntimeException());
+        out.onError(why.asRuntimeException());
         thread.execute(this::forget);
       }
     }

@@ -139,8 +139,8 @@ class LedgerTest {
         .hasMessageContaining("f is damaged");
     assertThatThrownBy(() -> StateFile.decode(ByteString.EMPTY, "f"))
         .hasMessageContaining("not a backup");
-    assertThatThrownBy(() -> new Ledger(NEW.toBuilder().setFormat(2).build()))
-        .hasMessageContaining("format 2");
+    assertThatThrownBy(() -> new Ledger(NEW.toBuilder().setFormat(99).build()))
+        .hasMessageContaining("format 99");
   }
 
   @Test

@@ -40,6 +40,11 @@ public final class StatusCommand extends AdminCommand {
       description = "An operator's credentials for the stores, in place of the local cluster's.")
   private @Nullable Path operator;
 
+  @Option(
+      names = "--formats",
+      description = "List who reads each format, and not only those that an upgrade would raise.")
+  private boolean allFormats;
+
   @Override
   int run(AdminClient admin) {
     ClusterStatus status = ExpiryWarnings.withLocalDatabases(admin.status(), control);
@@ -53,6 +58,7 @@ public final class StatusCommand extends AdminCommand {
     if (status.getObservingCount() > 0) {
       below += "\n\nOnly observing: " + String.join(", ", status.getObservingList());
     }
+    below += FormatsText.of(status.getFormatsList(), allFormats);
     output.result(fields, StatusText.of(status) + below);
     return StatusText.healthy(status) && problems.isEmpty() ? OK : FAILED;
   }

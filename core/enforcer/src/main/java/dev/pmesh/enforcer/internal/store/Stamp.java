@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Stamp {
   /** The first byte. A label's first byte has its own format in the high half. */
-  private static final byte FORMAT = 3;
+  public static final byte FORMAT = 3;
 
   private static final int PREFIX_BYTES = Integer.BYTES;
   private static final int SLOT_BITS = 12;

@@ -2,6 +2,7 @@ package dev.pmesh.protocol.internal.lease;
 
 import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.protocol.wire.LeaseRequest;
+import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.Reserve;
 import java.util.LinkedHashSet;
@@ -29,13 +30,13 @@ public final class Clerk {
 
   /** One connection's last request, and how much of it the roots have. */
   static final class Client {
-    private final String name;
+    private final Reader reader;
     private final Consumer<Reserve> out;
     private LeaseRequest latest = LeaseRequest.getDefaultInstance();
     private LeaseRequest filed = latest;
 
-    Client(String name, Consumer<Reserve> out) {
-      this.name = name;
+    Client(Reader reader, Consumer<Reserve> out) {
+      this.reader = reader;
       this.out = out;
     }
 
@@ -99,7 +100,8 @@ public final class Clerk {
       Filing.Report.Builder report = filing.addReportsBuilder().setHolder(request.getHolder());
       report.setDrained(request.getDrained()).setHeard(request.getHeard());
       if (client.filed.hasReserveNanos()) {
-        report.setName(client.name).setFollows(request.getFollows());
+        report.setName(client.reader.getName()).setFollows(request.getFollows());
+        report.setFormats(client.reader.getFormats());
       }
     }
     clients.forEach(waiting::remove);

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.lease;
 
+import dev.pmesh.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,7 +11,7 @@ import java.util.TreeMap;
 
 /** A grantor's record of its unexpired grants. Finding the lowest floor takes constant time. */
 final class GrantBook {
-  record Entry(long holder, String name, long floor, long expiry) {}
+  record Entry(long holder, Reader reader, long floor, long expiry) {}
 
   /**
    * Rule 2: filed by floor, so that a renewal under a newer one leaves the older grant on record.
@@ -28,7 +29,7 @@ final class GrantBook {
   /** Rule 4: a report raises the floor of the holder's grants and keeps their expiry. */
   void raise(long holder, long floor) {
     for (Entry entry : remove(byFloor.headMap(floor), holder)) {
-      record(new Entry(holder, entry.name, floor, entry.expiry));
+      record(new Entry(holder, entry.reader, floor, entry.expiry));
     }
   }
 
@@ -59,6 +60,11 @@ final class GrantBook {
         .filter(entry -> entry.expiry - now > 0)
         .forEach(entry -> lowest.putIfAbsent(entry.holder, entry));
     return List.copyOf(lowest.values());
+  }
+
+  /** The names and builds of all who have an unexpired grant. */
+  List<Reader> readers(long now) {
+    return below(Long.MAX_VALUE, now).stream().map(Entry::reader).distinct().toList();
   }
 
   private static List<Entry> remove(Map<Long, Map<Long, Entry>> floors, long holder) {

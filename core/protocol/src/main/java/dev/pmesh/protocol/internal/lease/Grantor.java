@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.internal.lease;
 
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Grant;
 import dev.pmesh.protocol.wire.GrantorStatus;
@@ -10,6 +11,7 @@ import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.LeaseRequest.Fetch;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.Position;
+import dev.pmesh.protocol.wire.Reader;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,8 +31,9 @@ public abstract class Grantor {
 
   /** One holder's connection. */
   public static final class Session {
-    private final String name;
+    private final Reader reader;
     private final Consumer<LeaseNotice> out;
+    private final Consumer<String> onRefused;
     private final Clerk.Client client;
     private long holder;
     private long held;
@@ -39,9 +42,12 @@ public abstract class Grantor {
     private Position position = Position.getDefaultInstance();
     private Position below = position;
     private boolean proved;
+    private boolean refused;
 
-    private Session(String name, Consumer<LeaseNotice> out, Clerk.Client client) {
-      this.name = name;
+    private Session(
+        Reader reader, Consumer<LeaseNotice> out, Consumer<String> onRefused, Clerk.Client client) {
+      this.reader = reader;
+      this.onRefused = onRefused;
       this.client = client;
       this.out = out;
     }
@@ -87,11 +93,39 @@ public abstract class Grantor {
   /** Called with each request of this lineage. */
   void note(Clerk.Client client, LeaseRequest request) {}
 
+  /** What its holders are. */
+  abstract Role holders();
+
+  /** For a holder of this build. */
   public final Session open(String name, Consumer<LeaseNotice> out) {
-    var client = new Clerk.Client(name, given -> out.accept(notice().setReserve(given).build()));
-    Session session = new Session(name, out, client);
+    return open(name, FormatsRead.THIS_BUILD, out, why -> {});
+  }
+
+  /** {@code onRefused} is told once, and maybe at once, if the holder lacks a format in use. */
+  public final Session open(
+      String name, FormatsRead formats, Consumer<LeaseNotice> out, Consumer<String> onRefused) {
+    Reader reader =
+        Reader.newBuilder().setName(name).setFormats(formats.as(holders()).text()).build();
+    var client = new Clerk.Client(reader, given -> out.accept(notice().setReserve(given).build()));
+    Session session = new Session(reader, out, onRefused, client);
     sessions.add(session);
+    requireFormats(session);
     return session;
+  }
+
+  /**
+   * A holder that lacks a required format is sent no later edition. So it can report none, to this
+   * grantor or to one that lags, and the next fence waits for all that it still holds.
+   */
+  private void requireFormats(Session session) {
+    FormatsRead.parse(session.reader.getFormats())
+        .refusal(holders(), directory.getFormats())
+        .ifPresent(
+            why -> {
+              session.refused = true;
+              close(session);
+              session.onRefused.accept(why);
+            });
   }
 
   /** Forgets the connection. Its grants stay on record, as the holder may well be alive. */
@@ -104,6 +138,9 @@ public abstract class Grantor {
   }
 
   public final void receive(Session session, LeaseRequest request) {
+    if (session.refused) {
+      return;
+    }
     session.holder = request.getHolder();
     session.held = request.getHeld();
     boolean ours = request.getLineage() == lineage();
@@ -190,13 +227,13 @@ public abstract class Grantor {
     for (GrantBook.Entry entry : lagging.subList(0, Math.min(lagging.size(), LAGGARDS_LISTED))) {
       status.addLagging(
           LeaseInfo.newBuilder()
-              .setHolder(entry.name())
+              .setHolder(entry.reader().getName())
               .setIncarnation(entry.holder())
               .setFloor(entry.floor())
               .setExpiresInMillis(TimeUnit.NANOSECONDS.toMillis(entry.expiry() - now))
               .setConnected(connected.contains(entry.holder())));
     }
-    return status.setLaggingTotal(lagging.size()).build();
+    return status.setLaggingTotal(lagging.size()).addAllReaders(book.readers(now)).build();
   }
 
   final boolean hasUnexpiredGrants() {
@@ -218,7 +255,11 @@ public abstract class Grantor {
 
   final void announce(Directory newer) {
     if (newer.getRevision() > directory.getRevision()) {
+      boolean stricter = !newer.getFormats().equals(directory.getFormats());
       directory = newer;
+      if (stricter) {
+        List.copyOf(sessions).forEach(this::requireFormats);
+      }
       findStray();
       broadcast(withSeal(notice().setDirectory(newer)).build());
     }
@@ -272,7 +313,8 @@ public abstract class Grantor {
     return notice
         .setUpdate(update)
         .setStretch(stretch())
-        .setNeedsRevision(directory.getRevokedAt());
+        .setNeedsRevision(
+            Math.max(directory.getRevokedAt(), directory.getFormats().getRequiredAt()));
   }
 
   private Grant grant(Session session) {
@@ -285,7 +327,7 @@ public abstract class Grantor {
       long expiry = clock.getAsLong() + grant.getDurationNanos();
       // Another grantor may have taken the holder further, and it reports a version only once.
       long floor = Math.max(version(), session.drained);
-      book.record(new GrantBook.Entry(session.holder, session.name, floor, expiry));
+      book.record(new GrantBook.Entry(session.holder, session.reader, floor, expiry));
     }
     if (isGenerous(grant)) {
       shortChanged.remove(session);

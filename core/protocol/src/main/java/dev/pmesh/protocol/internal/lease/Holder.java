@@ -118,7 +118,7 @@ public final class Holder {
         broadcast(request().build());
       }
     }
-    // An edition may stand for a revocation, which is in the directory.
+    // An edition may stand for a revocation or a format, which are in the directory.
     boolean ready = notice.hasUpdate() && directory.getRevision() >= notice.getNeedsRevision();
     if (!ready || !install(notice.getUpdate(), notice.getStretch(), notice.getSeal())) {
       extend();

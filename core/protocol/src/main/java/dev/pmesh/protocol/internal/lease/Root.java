@@ -2,6 +2,7 @@ package dev.pmesh.protocol.internal.lease;
 
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Grant;
 import dev.pmesh.protocol.wire.LeaseNotice;
@@ -111,6 +112,11 @@ public final class Root extends Grantor {
   @Override
   LeaseNotice.Builder withSeal(LeaseNotice.Builder notice) {
     return notice.hasDirectory() ? notice.setSealKey(sealKey) : notice;
+  }
+
+  @Override
+  Role holders() {
+    return Role.CONTROL;
   }
 
   @Override

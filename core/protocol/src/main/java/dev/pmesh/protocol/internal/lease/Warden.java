@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.internal.lease;
 
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Grant;
 import dev.pmesh.protocol.wire.LeaseNotice;
@@ -92,6 +93,11 @@ public final class Warden extends Grantor {
     long duration =
         leaving || version() == 0 || !isCaughtUp() ? 0 : holder.remainingNanos(version());
     return Grant.newBuilder().setGrantor(incarnation).setDurationNanos(duration);
+  }
+
+  @Override
+  Role holders() {
+    return Role.SERVICE;
   }
 
   @Override

@@ -31,6 +31,7 @@ public final class Channels implements AutoCloseable {
   private final UnaryOperator<NettyChannelBuilder> tuning;
   private final Map<String, ManagedChannel> channels = new HashMap<>();
   private final NearingEnd nearingEnd;
+  private final FormatsHeader formats = new FormatsHeader();
   private final boolean watched;
   private boolean closed;
 
@@ -57,7 +58,7 @@ public final class Channels implements AutoCloseable {
         // A whole policy comes with all members' choices.
         .maxInboundMessageSize(Integer.MAX_VALUE)
         .flowControlWindow(WINDOW_BYTES)
-        .intercept(new OnBehalf(), nearingEnd)
+        .intercept(new OnBehalf(), nearingEnd, formats)
         .idleTimeout(30, TimeUnit.SECONDS)
         .disableRetry();
   }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.LeaseRequest;
+import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Stretches;
 import java.util.ArrayDeque;
@@ -96,6 +98,47 @@ class LeaseTest {
     roots.get(1).applied(LINEAGE, V2, directory(1, 1, 2, 3));
     deliver();
     assertThat(roots.get(1).clear()).isEqualTo(2);
+  }
+
+  /** It has slipped past the count of readers, and a warden that lags would take its report. */
+  @Test
+  void aHolderThatLacksARequiredFormatGetsNoLaterEditionAndIsWaitedOut() {
+    int next = Format.KAFKA_HEADER.newest() + 1;
+    var later = FormatsRead.parse("kafka-header=" + next);
+    Warden lone = new Warden(11, () -> now, () -> now, (filing, answer) -> {});
+    for (int i = 0; i < 3; i++) {
+      new Wire("root" + i, lone.holder(), roots.get(i), later);
+    }
+    deliver();
+    Enforcer oldUser = new Enforcer();
+    Enforcer newUser = new Enforcer();
+    Holder old = new Holder(21, () -> now, Holder.Quorum.ANY_WARDEN, oldUser);
+    Holder upgraded = new Holder(22, () -> now, Holder.Quorum.ANY_WARDEN, newUser);
+    Wire toOld = new Wire("lone", old, lone, FormatsRead.BASELINE);
+    new Wire("lone", upgraded, lone, later);
+    deliver();
+    assertThat(lone.status().getReadersList())
+        .extracting(Reader::getFormats)
+        .containsExactlyInAnyOrder("", later.text());
+
+    Directory.Builder stricter = directory(2, 1, 2, 3).toBuilder();
+    stricter.getFormatsBuilder().putRequired("kafka-header", next).setRequiredAt(2);
+    roots.forEach(root -> root.applied(LINEAGE, V2, stricter.build()));
+    deliver();
+    upgraded.drained(2);
+    old.renew("lone");
+    deliver();
+
+    assertThat(toOld.refusals).singleElement().asString().contains("kafka-header");
+    assertThat(oldUser.policy.version()).isEqualTo(1);
+    assertThat(newUser.policy.version()).isEqualTo(2);
+    assertThat(warden.version()).as("a warden of the earlier build").isEqualTo(1);
+    assertThat(new Wire("again", old, lone, FormatsRead.BASELINE).refusals).hasSize(1);
+    deliver();
+    now = oldUser.deadline;
+    assertThat(lone.clear()).isEqualTo(1);
+    now += SECOND / 10;
+    assertThat(lone.clear()).isEqualTo(2);
   }
 
   @Test
@@ -319,13 +362,22 @@ class LeaseTest {
 
   private final class Wire {
     final Queue<Runnable> queue = new ArrayDeque<>();
+    final List<String> refusals = new ArrayList<>();
     boolean dropUpdates;
     boolean dropDirectories;
 
     Wire(String name, Holder holder, Grantor grantor) {
+      this(name, holder, grantor, FormatsRead.THIS_BUILD);
+    }
+
+    Wire(String name, Holder holder, Grantor grantor, FormatsRead formats) {
       wires.add(this);
       Grantor.Session session =
-          grantor.open("holder", notice -> queue.add(() -> holder.receive(name, thinned(notice))));
+          grantor.open(
+              "holder",
+              formats,
+              notice -> queue.add(() -> holder.receive(name, thinned(notice))),
+              refusals::add);
       holder.connect(name, request -> queue.add(() -> grantor.receive(session, request)));
     }
 
