@@ -149,7 +149,7 @@ public final class Ledger {
     return Command.newBuilder().setFormat(FORMAT);
   }
 
-  /** False for the empty command, with which a reader finds its place in the log. */
+  /** False for the empty command, with which a root tries whether it can commit. */
   public static boolean mayChange(Command command) {
     return command.getKindCase() != Command.KindCase.KIND_NOT_SET;
   }

@@ -61,6 +61,10 @@ final class LedgerMachine extends BaseStateMachine {
     return ledger;
   }
 
+  long changedAt() {
+    return changedAt;
+  }
+
   boolean hasLogFailed() {
     return logFailed;
   }
@@ -123,9 +127,13 @@ final class LedgerMachine extends BaseStateMachine {
       throw new UncheckedIOException(e);
     }
     Outcome outcome = Objects.requireNonNull(ledger).apply(command);
+    if (Ledger.mayChange(command)) {
+      // First, for a reader that has waited for this entry.
+      changedAt = entry.getIndex();
+    }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     if (Ledger.mayChange(command)) {
-      changed(entry.getIndex());
+      onApplied.run();
     }
     byte[] reply = outcome.toBuilder().setIndex(changedAt).build().toByteArray();
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
@@ -157,15 +165,11 @@ final class LedgerMachine extends BaseStateMachine {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
       ledger = new Ledger(StateFile.read(snapshot.getFile().getPath()));
+      changedAt = snapshot.getIndex();
       setLastAppliedTermIndex(snapshot.getTermIndex());
-      changed(snapshot.getIndex());
+      wakeReaders();
+      onApplied.run();
     }
-  }
-
-  private void changed(long index) {
-    changedAt = index;
-    wakeReaders();
-    onApplied.run();
   }
 
   private void wakeReaders() {

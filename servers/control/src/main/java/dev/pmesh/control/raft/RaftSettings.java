@@ -37,7 +37,7 @@ final class RaftSettings {
     Log.Appender.setBufferByteLimit(settings, Replica.MAX_ENTRY);
     Log.Appender.setSnapshotChunkSizeMax(settings, SizeInBytes.valueOf("4MB"));
     Log.setWriteBufferSize(settings, SizeInBytes.valueOf(Replica.MAX_ENTRY.getSize() + 8));
-    // These entries would follow every read too. Replica tells followers only of changes.
+    // These entries would follow every commit. Heartbeats tell the followers of those.
     Log.setLogMetadataEnabled(settings, false);
 
     // The log is purged by whole segments, and a root that is down must not keep it growing.

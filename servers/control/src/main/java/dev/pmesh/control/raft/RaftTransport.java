@@ -66,11 +66,11 @@ public final class RaftTransport implements RaftServerRpc {
         @Override
         public LogAppender newLogAppender(
             RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-          parameters
-              .getNonNull(PARAMETER, RaftTransport.class)
-              .newcomers
-              .sendingTo(leader, follower);
-          return ServerFactory.super.newLogAppender(server, leader, follower);
+          RaftTransport transport = parameters.getNonNull(PARAMETER, RaftTransport.class);
+          transport.newcomers.sendingTo(leader, follower);
+          LogAppender appender = ServerFactory.super.newLogAppender(server, leader, follower);
+          transport.heartbeats.accompany(appender);
+          return appender;
         }
 
         @Override
@@ -84,6 +84,8 @@ public final class RaftTransport implements RaftServerRpc {
   private final Channels channels;
   private final InetSocketAddress self;
   private final Newcomers newcomers;
+  private final Channels forHeartbeats;
+  private final Heartbeats heartbeats = new Heartbeats(this::heartbeat);
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private volatile Supplier<Duration> patience = () -> PATIENCE;
 
@@ -91,6 +93,12 @@ public final class RaftTransport implements RaftServerRpc {
     this.channels = channels;
     this.self = self;
     this.newcomers = newcomers;
+    // Behind megabytes of entries on one connection, a heartbeat would be just as late.
+    this.forHeartbeats = channels.separate();
+  }
+
+  Heartbeats heartbeats() {
+    return heartbeats;
   }
 
   void follow(Tempo tempo) {
@@ -191,10 +199,22 @@ public final class RaftTransport implements RaftServerRpc {
 
   @Override
   public void close() {
-    // As for start.
+    heartbeats.close();
+    forHeartbeats.close();
+  }
+
+  private AppendEntriesReplyProto heartbeat(AppendEntriesRequestProto request) throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        send(forHeartbeats, RaftCall.Kind.APPEND_ENTRIES, request.getServerRequest(), request));
   }
 
   private byte[] send(RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite message)
+      throws IOException {
+    return send(channels, kind, header, message);
+  }
+
+  private byte[] send(
+      Channels over, RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite message)
       throws IOException {
     RaftPeerId to = RaftPeerId.valueOf(header.getReplyId());
     String address = addresses.get(to);
@@ -205,7 +225,7 @@ public final class RaftTransport implements RaftServerRpc {
     RaftCall call =
         RaftCall.newBuilder().setTo(to.toString()).setKind(kind).setMessage(bytes).build();
     try {
-      return ConsensusGrpc.newBlockingStub(channels.to(address))
+      return ConsensusGrpc.newBlockingStub(over.to(address))
           .withDeadlineAfter(patience.get().plusMillis(bytes.size() / BYTES_A_MILLISECOND))
           .raft(call)
           .getData()
@@ -214,7 +234,7 @@ public final class RaftTransport implements RaftServerRpc {
       if (e.getStatus().getCode() == Status.Code.CANCELLED && Thread.interrupted()) {
         throw new InterruptedIOException("stopped while calling " + to);
       }
-      channels.failed(address, e);
+      over.failed(address, e);
       throw new IOException(to + ": " + e.getMessage());
     }
   }

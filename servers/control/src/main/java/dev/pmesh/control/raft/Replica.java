@@ -58,6 +58,7 @@ public final class Replica implements AutoCloseable {
   public static final int MAX_COMMAND_BYTES = MAX_ENTRY.getSizeInt() - 4096;
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration CONFIRMATION = Duration.ofSeconds(1);
 
   private record Grudge(RaftPeerId against, long untilNanos) {}
 
@@ -69,6 +70,7 @@ public final class Replica implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Tempo tempo;
+  private final RaftTransport transport;
   private final RaftGroupName group;
   private final RaftGroupId groupId;
   private volatile boolean failedASnapshot;
@@ -95,7 +97,7 @@ public final class Replica implements AutoCloseable {
     List<Seat> founders = seed == null ? List.of() : seed.getDirectory().getRoster().getSeatsList();
     logEnd = founders.size() == 1 ? new LogEnd(store) : null;
     HostAndPort address = HostAndPort.fromString(self.getAddress());
-    var transport =
+    transport =
         new RaftTransport(
             channels, new InetSocketAddress(address.getHost(), address.getPort()), newcomers);
     server =
@@ -115,6 +117,7 @@ public final class Replica implements AutoCloseable {
       tempo = Tempo.govern(division);
       transport.follow(tempo);
     } catch (IOException | RuntimeException e) {
+      transport.close();
       server.close();
       throw e;
     }
@@ -196,7 +199,10 @@ public final class Replica implements AutoCloseable {
       throw new IOException("this root could commit nothing through " + held.against);
     }
     if (call.getKind() != RaftCall.Kind.INSTALL_SNAPSHOT) {
-      return RaftTransport.deliver(call, server);
+      long began = System.nanoTime();
+      var reply = RaftTransport.deliver(call, server);
+      tempo.wroteIn(Duration.ofNanos(System.nanoTime() - began));
+      return reply;
     }
     // One at a time: a leader that has given up on a slow install sends the next while it runs.
     synchronized (this) {
@@ -211,19 +217,37 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  /** As the leader: commits a command. After a failure it may still be committed. */
+  /** As the leader: commits a command or answers a read. A failed one may still be committed. */
   public Outcome submit(Command command) throws IOException {
-    RaftClientReply reply = await(append(command));
-    if (Ledger.mayChange(command) && !command.hasTick() && !command.hasRegistry()) {
-      // Followers hear of a commit with the next entry, or else only with the next heartbeat.
-      // That is soon enough for these two: a reader of the registry makes an entry of its own.
-      var unused = append(Ledger.command().build());
+    Outcome outcome = command.getRead() && !Ledger.mayChange(command) ? read() : commit(command);
+    if (!command.hasTick() && !command.hasRegistry()) {
+      // Followers hear of a commit with the next entry, or else only with Ratis's next heartbeat.
+      // That is soon enough for these two, as a read of the registry comes through here as well.
+      transport.heartbeats().announce(outcome.getIndex());
     }
-    Outcome outcome = Outcome.parseFrom(reply.getMessage().getContent().toByteArray());
     if (logEnd != null) {
       logEnd.note(outcome.getIndex());
     }
     return outcome.toBuilder().setGroup(group).build();
+  }
+
+  private Outcome commit(Command command) throws IOException {
+    long began = System.nanoTime();
+    RaftClientReply reply = await(append(command));
+    tempo.wroteIn(Duration.ofNanos(System.nanoTime() - began));
+    return Outcome.parseFrom(reply.getMessage().getContent().toByteArray());
+  }
+
+  /** Raft's read index: what was committed before a majority confirmed this leader. */
+  private Outcome read() throws IOException {
+    long term = division.getInfo().getCurrentTerm();
+    if (!isLeader()) {
+      throw new IOException("this root does not lead");
+    }
+    long committed = division.getRaftLog().getLastCommittedIndex();
+    transport.heartbeats().confirm(division, term, tempo.stretch(CONFIRMATION));
+    awaitApplied(Outcome.newBuilder().setIndex(committed).build(), PATIENCE);
+    return Outcome.newBuilder().setIndex(machine.changedAt()).build();
   }
 
   private CompletableFuture<RaftClientReply> append(Command command) throws IOException {
@@ -301,6 +325,7 @@ public final class Replica implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    transport.close();
     server.close();
   }
 

@@ -20,9 +20,19 @@ public final class Tempo implements DivisionProperties {
   private static final int MOST_DOUBLINGS = 3;
   private static final Duration PROMPT = Duration.ofMillis(250);
 
+  private static final Duration SLOW_WRITE = Duration.ofMillis(500);
+  private static final Duration REMEMBERED = Duration.ofSeconds(10);
+
+  private record Slowness(int factor, long untilNanos) {
+    int now() {
+      return System.nanoTime() - untilNanos < 0 ? factor : 1;
+    }
+  }
+
   private final RaftServer.Division division;
   private final DivisionProperties usual;
   private volatile long calmTerm;
+  private volatile Slowness slowness = new Slowness(1, System.nanoTime());
 
   private Tempo(RaftServer.Division division) {
     this.division = division;
@@ -51,7 +61,15 @@ public final class Tempo implements DivisionProperties {
 
   /** How long to wait now for what usually takes this long at most. */
   public Duration stretch(Duration patience) {
-    return patience.multipliedBy(factor());
+    return patience.multipliedBy(Math.max(factor(), slowness.now()));
+  }
+
+  /** Heartbeats keep a leader whose entries are slow, so no elections would show that they are. */
+  void wroteIn(Duration time) {
+    int needed = (int) Math.min(time.dividedBy(SLOW_WRITE) + 1, 1 << MOST_DOUBLINGS);
+    if (needed > 1 && needed >= slowness.now()) {
+      slowness = new Slowness(needed, System.nanoTime() + REMEMBERED.toNanos());
+    }
   }
 
   /** Notes how long a commit took. A prompt one brings back the usual timeouts. */

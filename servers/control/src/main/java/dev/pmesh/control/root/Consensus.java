@@ -54,7 +54,7 @@ final class Consensus {
     Incarnation self = member();
     Replica replica = self.replica().orElseThrow(Consensus::notMember);
     replica.awaitApplied(
-        submit(replica, Ledger.command().build()), replica.tempo().stretch(PATIENCE));
+        submit(replica, Ledger.command().setRead(true).build()), replica.tempo().stretch(PATIENCE));
     Ledger ledger = self.ledger().orElseThrow(Consensus::notMember);
     ledger.requireNotRevoked(Access.certificate());
     return ledger;

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets callers share linearizable reads, each of which costs a commit. A caller only joins a read
- * that has not begun, so it still sees all that was committed before it came.
+ * Lets callers share linearizable reads, each of which costs a round of heartbeats. A caller only
+ * joins a read that has not begun, so it still sees all that was committed before it came.
  */
 final class SharedRead {
   private final Replies.Answer<Ledger> read;

@@ -16,6 +16,7 @@ import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Chunk;
+import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.Outcome;
@@ -42,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -115,14 +117,86 @@ class ReplicaTest {
                     outcome -> outcome.getIndex() > 1));
   }
 
+  /** As a large entry on a thin link does. */
+  @Test
+  void anEntryThatTravelsForLongerThanAnElectionTimeoutCostsNoElection() throws IOException {
+    AtomicInteger votesAsked = new AtomicInteger();
+    AtomicBoolean thin = new AtomicBoolean();
+    Predicate<RaftCall> link =
+        call -> {
+          if (thin.get() && call.getKind() == RaftCall.Kind.REQUEST_VOTE && !writesNothing(call)) {
+            votesAsked.incrementAndGet();
+          } else if (thin.get() && call.getMessage().size() > 1 << 20) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2_500));
+          }
+          return true;
+        };
+    withPair(
+        link,
+        call -> {},
+        (a, b) -> {
+          Replica leader = settledLeader(a, b);
+          thin.set(true);
+          var large = Ledger.command().setSealKey(ByteString.copyFrom(new byte[2 << 20]));
+          assertThat(leader.submit(large.setSettled(2).build()).getCode()).isZero();
+          assertThat(leader.isLeader()).isTrue();
+          assertThat(votesAsked).hasValue(0);
+        });
+  }
+
+  @Test
+  void aReadAppendsNothingAndALeaderThatIsCutOffAnswersNone() throws IOException {
+    AtomicBoolean connected = new AtomicBoolean(true);
+    Command read = Ledger.command().setRead(true).build();
+    withPair(
+        call -> connected.get(),
+        call -> {},
+        (a, b) -> {
+          Replica leader = settledLeader(a, b);
+          Replica follower = leader.equals(a) ? b : a;
+          Outcome written = leader.submit(Ledger.command().setSettled(2).build());
+          for (int i = 0; i < 100; i++) {
+            Outcome seen = leader.submit(read);
+            assertThat(seen.getIndex()).isEqualTo(written.getIndex());
+            follower.awaitApplied(seen, LONG);
+          }
+          assertThat(leader.applied()).isEqualTo(written.getIndex());
+          assertThatThrownBy(() -> follower.submit(read)).isInstanceOf(IOException.class);
+
+          // It takes itself for the leader for a second more, and its commit index stands still.
+          connected.set(false);
+          assertThatThrownBy(() -> leader.submit(read)).isInstanceOf(IOException.class);
+        });
+  }
+
+  private static Replica settledLeader(Replica a, Replica b) {
+    return await()
+        .atMost(LONG)
+        .ignoreException(IOException.class)
+        .during(Duration.ofSeconds(2))
+        .until(
+            () -> {
+              Replica leader = a.isLeader() ? a : b;
+              leader.submit(Ledger.command().setSettled(1).build());
+              return leader;
+            },
+            Replica::isLeader);
+  }
+
   private interface PairTrial {
     void run(Replica a, Replica b) throws IOException;
   }
 
   private void withPair(Consumer<RaftCall> beforeAnswer, PairTrial trial) throws IOException {
+    withPair(call -> true, beforeAnswer, trial);
+  }
+
+  private void withPair(
+      Predicate<RaftCall> arrives, Consumer<RaftCall> beforeAnswer, PairTrial trial)
+      throws IOException {
     Credentials credentials = credentials();
     Map<String, Replica> replicas = new ConcurrentHashMap<>();
-    Server server = serve(credentials, postTo(replicas, call -> true, beforeAnswer));
+    Server server = serve(credentials, postTo(replicas, arrives, beforeAnswer));
     List<Seat> seats = Stream.of("a", "b").map(name -> seat(name, server.getPort(), 1)).toList();
     RootState seed = seed(1, seats);
     try (Channels channels = new Channels(credentials);

@@ -47,6 +47,11 @@ public final class Channels implements AutoCloseable {
     this.nearingEnd = new NearingEnd(credentials);
   }
 
+  /** Like these, on connections of their own. */
+  public Channels separate() {
+    return new Channels(credentials, tuning, watched);
+  }
+
   /** Whether gRPC goes through a proxy, so that a plain socket may not reach the nodes. */
   public static boolean isBehindProxy() {
     return System.getProperty("https.proxyHost") != null;
