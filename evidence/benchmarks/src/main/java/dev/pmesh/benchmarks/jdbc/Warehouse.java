@@ -95,7 +95,10 @@ final class Warehouse implements AutoCloseable {
 
   void requireConsent(String purpose) {
     mesh.apply(
-        "consent: {" + purpose + ": opt_out}\nsubjects: {members: id, log: id}\n" + policy());
+        "consent: {"
+            + purpose
+            + ": opt_out}\nsubjects: {members: id, log: id, request: none}\n"
+            + policy());
   }
 
   /** What some of a table's rows have. The others have the next table's. */

@@ -65,7 +65,7 @@ final class Session {
   private Readers readers;
   private boolean permittedRowsOnly;
 
-  interface Task<T> {
+  interface OnPlan<T> {
     T run(Plans plans, Plan plan) throws SQLException;
   }
 
@@ -317,7 +317,7 @@ final class Session {
   }
 
   /** Runs a task on a statement's plan, and again if the guard stops it and nothing is lost so. */
-  <T> T planned(String sql, Task<T> task) throws SQLException {
+  <T> T planned(String sql, OnPlan<T> task) throws SQLException {
     for (int tries = 1; ; tries++) {
       boolean repeatable = transaction.hasNothingToLose();
       transaction.forgetIfOver();

@@ -2,7 +2,6 @@ package dev.pmesh.jdbc.internal.guard.plan;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Consent;
@@ -19,6 +18,7 @@ import dev.pmesh.sql.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -131,7 +131,7 @@ public record Whose(String column, KeyType type) {
       Sql array = new Sql(any.array().text().replace(" [ ]", ""), any.array().parameters());
       keys =
           plain(array, parameters::plain) instanceof String text
-              ? keys(ELEMENTS.splitToList(text))
+              ? keys(ELEMENTS.splitToList(text), id -> id)
               : null;
     }
     return keys == null ? null : Longs.toArray(keys);
@@ -163,13 +163,13 @@ public record Whose(String column, KeyType type) {
   }
 
   private @Nullable List<Long> keys(List<Sql> values, Parameters parameters) {
-    return keys(Lists.transform(values, value -> plain(value, parameters::id)));
+    return keys(values, value -> plain(value, parameters::id));
   }
 
-  private @Nullable List<Long> keys(List<? extends @Nullable Object> ids) {
-    List<Long> keys = new ArrayList<>(ids.size());
-    for (Object id : ids) {
-      Long key = keyOf(id);
+  private <T> @Nullable List<Long> keys(List<T> values, Function<T, @Nullable Object> id) {
+    List<Long> keys = new ArrayList<>(values.size());
+    for (T value : values) {
+      Long key = keyOf(id.apply(value));
       if (key == null) {
         return null;
       }
