@@ -80,13 +80,20 @@ final class Encoder {
       scratch = driver.prepareStatement("?");
     }
     ParameterList list = parametersOf(scratch);
+    String named = named(setter, arguments);
     try {
       arguments[0] = 1;
       Facade.forward(scratch, setter, arguments);
       Object data = list.getValues()[0];
       data = data instanceof StreamWrapper bytea ? bytea.getBytes() : data;
       boolean isNull = !(data instanceof String || data instanceof byte[]);
-      return new Encoded(list.getTypeOIDs()[0], isNull ? null : data, named(setter, arguments));
+      return new Encoded(list.getTypeOIDs()[0], isNull ? null : data, named);
+    } catch (SQLException e) {
+      if (named == null) {
+        throw e;
+      }
+      // The driver finds fewer types than the guard, which may have a better reason to refuse it.
+      return new Encoded(Oid.VOID, e, named);
     } finally {
       list.clear();
     }
@@ -107,7 +114,7 @@ final class Encoder {
   /** Of the values that are sent as bytes, only integers and arrays of them are read. */
   private static @Nullable Object decoded(Encoded encoded, @Nullable Object given) {
     if (!(encoded.data() instanceof byte[] bytes)) {
-      return encoded.data();
+      return encoded.data() instanceof String text ? text : null;
     } else if (given instanceof long[] || given instanceof int[] || given instanceof Number[]) {
       return Arrays.deepToString(new Object[] {given});
     }
@@ -134,6 +141,8 @@ final class Encoder {
     Encoded encoded = value.encoded();
     if (encoded == null) {
       bind(value.plain(), statement, position);
+    } else if (encoded.data() instanceof SQLException failure) {
+      throw failure;
     } else if (encoded.data() instanceof String text) {
       parametersOf(statement).setStringParameter(position, text, encoded.oid());
     } else if (encoded.data() instanceof byte[] bytes && encoded.oid() == Oid.BYTEA) {

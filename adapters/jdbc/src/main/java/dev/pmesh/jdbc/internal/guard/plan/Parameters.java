@@ -64,7 +64,10 @@ public final class Parameters {
     }
   }
 
-  /** The data is a text, bytes or null. A value may name its type, which may be any there is. */
+  /**
+   * The data is a text, bytes, null or the driver's error. A value may name its type, which may be
+   * any there is.
+   */
   public record Encoded(int oid, @Nullable Object data, @Nullable String namedType) {}
 
   public Parameters() {
