@@ -1,6 +1,5 @@
 package dev.pmesh.jdbc.internal.guard.check;
 
-import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Origin;
 import dev.pmesh.enforcer.Target;
@@ -12,24 +11,23 @@ import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Counts where a statement takes data from, table by table and with the columns that it reads. */
 public final class Origins {
-  private static final Map<Footprint, Origins> KNOWN = new MapMaker().weakKeys().makeMap();
 
   private final Gate gate;
   private final List<Input> inputs;
   private final List<Origin> origins = new ArrayList<>();
   private final Origin service;
 
-  /** A footprint serves one enforcer. */
+  /** A footprint serves one enforcer. A race makes two that count alike. */
   public static Origins of(Gate gate, Footprint footprint) {
-    Origins known = KNOWN.get(footprint);
-    return known != null
-        ? known
-        : KNOWN.computeIfAbsent(
-            footprint, first -> new Origins(gate, first.inputs(), first.views()));
+    if (footprint.origins instanceof Origins known) {
+      return known;
+    }
+    Origins made = new Origins(gate, footprint.inputs(), footprint.views());
+    footprint.origins = made;
+    return made;
   }
 
   private Origins(Gate gate, List<Input> inputs, List<Table> views) {

@@ -1,8 +1,6 @@
 package dev.pmesh.jdbc.internal.guard.plan;
 
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.MapMaker;
 import dev.pmesh.jdbc.internal.store.Copies;
 import dev.pmesh.jdbc.internal.store.Copies.Link;
 import dev.pmesh.jdbc.internal.store.Copies.Tie;
@@ -19,9 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * What a statement takes from table to table, to be recorded in {@link Copies} by the transaction
@@ -29,8 +25,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * anyway.
  */
 public final class CopyRecords {
-  /** By plan, what is not known to be committed. A restore ends all plans. */
-  private static final Map<Plan, List<Due>> DUE = new MapMaker().weakKeys().makeMap();
 
   public record Due(Table table, Copies.Kind kind, List<Link> links) {}
 
@@ -40,13 +34,13 @@ public final class CopyRecords {
     if (!policy.consent().isUsed()) {
       return List.of();
     }
-    List<Due> all = DUE.computeIfAbsent(plan, first -> new CopyOnWriteArrayList<>(of(plan)));
+    List<Due> all = plan.unrecorded.get();
     Footprint.Sources sources = plan.footprint().sources(policy);
     return all.isEmpty() ? all : all.stream().filter(it -> !isListed(it.table, sources)).toList();
   }
 
   public static void noteCommitted(Plan plan, Due done) {
-    requireNonNull(DUE.get(plan)).remove(done);
+    plan.unrecorded.get().remove(done);
   }
 
   private static boolean isListed(Table table, Footprint.Sources sources) {
@@ -55,7 +49,7 @@ public final class CopyRecords {
         || sources.aggregates().contains(table);
   }
 
-  private static List<Due> of(Plan plan) {
+  static List<Due> of(Plan plan) {
     List<Due> all = new ArrayList<>();
     Write write = plan.analysis().write();
     for (Change change : plan.analysis().changes()) {

@@ -43,6 +43,11 @@ public final class Footprint extends PerVersion<Footprint.Sources, SQLException>
   private record Pair(Sql statement, Sql withProbe) {}
 
   /**
+   * Kept here for the checks that count its flows. A weak map cost each statement 3 microseconds.
+   */
+  public volatile @Nullable Object origins;
+
+  /**
    * What one version of the policy says about a footprint.
    *
    * @param fixed for each input, the label that it has whichever rows are read

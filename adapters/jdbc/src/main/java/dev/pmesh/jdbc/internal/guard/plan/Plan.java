@@ -9,6 +9,7 @@ import dev.pmesh.sql.Sql;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,10 @@ public class Plan {
   private final @Nullable IndirectWrites indirect;
   private final Supplier<Sql> bare;
   private final Map<Form, Plan> forms = new ConcurrentHashMap<>();
+
+  /** The records of its copies that are not known to be committed. A restore ends all plans. */
+  final Supplier<List<CopyRecords.Due>> unrecorded =
+      Suppliers.memoize(() -> new CopyOnWriteArrayList<>(CopyRecords.of(this)));
 
   /** A way to rewrite a plan. Equal ones give equal plans. */
   interface Form {
