@@ -118,7 +118,11 @@ public final class Custody {
     strand.offer(label);
     Rise before = strand.lent;
     strand.lent = before.with(label, origin);
-    return () -> strand.lent = before;
+    strand.changed();
+    return () -> {
+      strand.lent = before;
+      strand.changed();
+    };
   }
 
   Custody in(Zone next) {

@@ -85,6 +85,7 @@ public final class Scope implements AutoCloseable {
     this.context = contextWith(zone);
     this.previous = context.attach();
     strand.innermost = this;
+    strand.changed();
     Errand.start(held.errand);
   }
 
@@ -141,7 +142,7 @@ public final class Scope implements AutoCloseable {
   static void dropInheritedZone() {
     Scope scope = Strand.current().innermost;
     if (scope != null) {
-      scope.held = scope.held.outOfZone();
+      scope.hold(scope.held.outOfZone());
     }
   }
 
@@ -186,7 +187,7 @@ public final class Scope implements AutoCloseable {
       strand.past = strand.past.join(label);
       return false;
     }
-    scope.held = scope.held.given(label, origin);
+    scope.hold(scope.held.given(label, origin));
     for (Sponsor sponsor : scope.held.sponsors) {
       if (sponsor.lacks(label)) {
         sponsor.zone().join(label, origin);
@@ -209,7 +210,7 @@ public final class Scope implements AutoCloseable {
       keepOnThread(Label.PUBLIC, "");
     }
     Scope scope = requireNonNull(strand.innermost);
-    scope.held = scope.held.in(zone);
+    scope.hold(scope.held.in(zone));
   }
 
   static void forgetKept() {
@@ -245,12 +246,19 @@ public final class Scope implements AutoCloseable {
     }
   }
 
+  private void hold(Custody next) {
+    if (next != held) {
+      held = next;
+      strand.changed();
+    }
+  }
+
   boolean wasConsulted() {
     return consulted;
   }
 
   /** The zone of a context that was attached after the thread's innermost scope was opened. */
-  private static @Nullable Zone carriedOver(@Nullable Scope scope) {
+  static @Nullable Zone carriedOver(@Nullable Scope scope) {
     Context now = Context.current();
     if (scope != null && now == scope.context) {
       return null;
@@ -262,7 +270,7 @@ public final class Scope implements AutoCloseable {
   private @Nullable Zone unlessLeftBehind() {
     Zone zone = held.zone;
     if (tenure == Tenure.REQUEST && zone != null && zone.isOver() && held.errand == null) {
-      held = held.outOfZone();
+      hold(held.outOfZone());
     }
     boolean ended = given != null && opener != Opener.WRAPPER && given.ends() != endsBefore;
     return ended || closed ? null : held.zone;
@@ -292,7 +300,7 @@ public final class Scope implements AutoCloseable {
       // Tasks that one finished request left, such as jobs set up at start, do not raise each
       // other.
       outer = outer.successor();
-      scope.held = scope.held.in(outer);
+      scope.hold(scope.held.in(outer));
     }
     outer.join(fresh.label(), route);
     return new Scope(outer, Opener.WRAPPER);
@@ -318,6 +326,7 @@ public final class Scope implements AutoCloseable {
       return;
     }
     closed = true;
+    strand.changed();
     Errand.stop(held.errand);
     if (opener == Opener.ENTRY) {
       zone().markOver();
@@ -331,6 +340,7 @@ public final class Scope implements AutoCloseable {
       yieldsResult();
     }
     strand.innermost = enclosing;
+    strand.changed();
     if (previous != null) {
       context.detach(previous);
     }

@@ -28,7 +28,18 @@ public final class Strand {
   /** How often it has been offered a label that no present zone has counted. */
   int reads;
 
+  /** It ends with any change to what the strand holds. */
+  @Nullable Watch watch;
+
   private Strand() {}
+
+  void changed() {
+    Watch old = watch;
+    if (old != null) {
+      watch = null;
+      old.end();
+    }
+  }
 
   /** For work that has yet to begin. */
   public static Strand of(Custody custody, Tenure tenure) {
@@ -58,8 +69,10 @@ public final class Strand {
     }
     Scope scope = innermost;
     Context previous = (scope == null ? Context.current() : scope.contextToResume()).attach();
+    before.changed();
     CURRENT.set(this);
     return () -> {
+      changed();
       CURRENT.set(before);
       Context.current().detach(previous);
     };

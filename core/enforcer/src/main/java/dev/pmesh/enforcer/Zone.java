@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
+import java.lang.invoke.VarHandle;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +63,12 @@ public final class Zone {
 
   /** Each future of the work asks for it. It is immutable, so it needs no lock. */
   @Nullable Custody lastCustody;
+
+  /** In an outermost zone: the threads that remember what a zone of this work holds. */
+  volatile @Nullable Watch watches;
+
+  /** See {@link Watch#keep}. */
+  volatile @Nullable Runnable kept;
 
   Zone(Gate gate, Label label, String origin, @Nullable String id) {
     this.gate = gate;
@@ -198,13 +205,38 @@ public final class Zone {
   }
 
   int reads() {
-    return outer == null ? reads : outer.reads();
+    if (outer != null) {
+      return outer.reads();
+    }
+    int count = reads;
+    VarHandle.acquireFence(); // A read that a watcher lets pass has been counted after this.
+    Watch.recountAll(watches);
+    return count;
+  }
+
+  private Zone root() {
+    return outer == null ? this : outer.root();
+  }
+
+  /** Null if this zone or one around it also stands for another request's. */
+  @Nullable Zone rootUnlessHosting() {
+    return guest != null ? null : outer == null ? this : outer.rootUnlessHosting();
+  }
+
+  /** The outermost of the zones that have this one's {@link #number}. */
+  Zone request() {
+    return outer != null && !succeeds ? outer.request() : this;
   }
 
   private synchronized void raise(Label joined, String origin) {
     gate.noteHeld(joined);
     Rise next = last.with(joined, origin);
-    last = next;
+    // Watchers hear first, as another thread that finds the label raised takes its data at once.
+    Zone root = root();
+    synchronized (root) {
+      Watch.lapseAll(root.watches);
+      last = next;
+    }
     Level shown = level;
     if (shown != null) {
       shown.label = next.label();
@@ -291,6 +323,11 @@ public final class Zone {
 
   void markOver() {
     over = true;
+    Watch.lapseAll(root().watches);
+    Runnable own = kept;
+    if (own != null) {
+      own.run();
+    }
     Level shown = level;
     if (shown != null) {
       shown.over = true;

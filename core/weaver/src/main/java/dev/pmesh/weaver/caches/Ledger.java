@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   public static final String ORIGIN = "a cache";
 
-  /** At 170 bytes a record and up to half as many stale ones, a ledger stays under 26 MB. */
-  static final int MAX_KEYS = 100_000;
-
   private static final int SLACK = 1024;
   private static final int MAX_BROWSERS = 256;
   private static final Pattern CACHE = Pattern.compile("\\.(caffeine|common)\\.cache\\.");
@@ -51,7 +48,6 @@ public final class Ledger {
   private volatile Label whole = Label.PUBLIC;
   private volatile Custody writer = Custody.NONE;
   private volatile int sweepAt = SLACK;
-  private volatile boolean outgrown;
   private boolean byIdentity;
 
   /**
@@ -105,7 +101,6 @@ public final class Ledger {
     ledger.byIdentity =
         Reflected.field(cache, "keyReferenceQueue") != null
             || String.valueOf(Reflected.field(cache, "keyStrength")).equals("WEAK");
-    ledger.outgrown = cache.size() > MAX_KEYS;
     cache.forEach((key, value) -> ledger.record(key, value, Label.PUBLIC, false));
     return ledger;
   }
@@ -130,33 +125,25 @@ public final class Ledger {
     if (!whole.covers(label)) {
       raise(label);
     }
-    if (!outgrown) {
-      int id = System.identityHashCode(value);
-      entries.compute(
-          hash(key),
-          (hash, old) -> {
-            Label ever = LABELS.intern(old == null ? label : old.ever.join(label));
-            boolean labelledBefore =
-                Label.PUBLIC.covers(label)
-                    ? labelledValues.contains(value)
-                    : !labelledValues.add(value);
-            if (old == null || conditional || (labelledBefore && old.value != id)) {
-              return new Entry(id, ever, ever);
-            }
-            return new Entry(
-                id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever);
-          });
-    }
+    int id = System.identityHashCode(value);
+    entries.compute(
+        hash(key),
+        (hash, old) -> {
+          Label ever = LABELS.intern(old == null ? label : old.ever.join(label));
+          boolean labelledBefore =
+              Label.PUBLIC.covers(label)
+                  ? labelledValues.contains(value)
+                  : !labelledValues.add(value);
+          if (old == null || conditional || (labelledBefore && old.value != id)) {
+            return new Entry(id, ever, ever);
+          }
+          return new Entry(
+              id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever);
+        });
   }
 
   private int hash(Object key) {
     return byIdentity ? System.identityHashCode(key) : key.hashCode();
-  }
-
-  private void outgrow() {
-    outgrown = true;
-    entries.clear();
-    labelledValues.clear();
   }
 
   private synchronized void raise(Label label) {
@@ -167,7 +154,7 @@ public final class Ledger {
 
   /** The label of an entry. Without a value, that of all values under the key. */
   public Label labelOf(@Nullable Object key, @Nullable Object value) {
-    Entry entry = key == null || outgrown ? null : entries.get(hash(key));
+    Entry entry = key == null ? null : entries.get(hash(key));
     if (entry == null) {
       return whole;
     }
@@ -215,9 +202,6 @@ public final class Ledger {
       }
       stale.forEach(
           (hash, old) -> entries.computeIfPresent(hash, (h, now) -> now == old ? null : now));
-      if (entries.size() > MAX_KEYS) {
-        outgrow();
-      }
       sweepAt = entries.size() * 3 / 2 + SLACK;
     } finally {
       sweeper.set(null);

@@ -34,6 +34,14 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
 
   @Override
   public @Nullable Effect before(Object receiver, @Nullable Object key, @Nullable Object value) {
+    Object contents = write == Write.NEVER ? null : backing.plainContents(receiver);
+    if (contents != null) {
+      if (value instanceof Sealed) {
+        HeaderStamps.makeRoom(contents);
+      } else if (!empties && isStampedAsOwn(contents)) {
+        return beforeInItsOwn(receiver);
+      }
+    }
     Churn.Visit visit = keyed && write != Write.NEVER ? visit(receiver, key) : null;
     if (write == Write.BEFORE) {
       stamp(receiver, key, value, visit);
@@ -47,6 +55,20 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
     return write == Write.NEVER
         ? this
         : Shown.duringAWrite(backing.innermost(receiver), visit == null ? this : visit);
+  }
+
+  private boolean isStampedAsOwn(Object contents) {
+    return Memory.LINKED.mark(contents) != 0
+        && (Memory.LINKED.needsNoWrite(contents)
+            || (write == Write.BEFORE && HeaderStamps.write(contents, call)));
+  }
+
+  /** The request's own container is one place, and has the request's label already. */
+  private @Nullable Effect beforeInItsOwn(Object receiver) {
+    if (write != Write.BEFORE || call.takesAFunction()) {
+      backing.read(receiver);
+    }
+    return write == Write.BEFORE && !call.isUsed() && !call.takesAFunction() ? null : this;
   }
 
   /** The order of a map's keys may tell which of them were looked up. */
@@ -106,6 +128,9 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
 
   void after(
       Object receiver, @Nullable Object key, @Nullable Object result, Churn.@Nullable Visit visit) {
+    if (call.derived != null && Memory.LINKED.mark(backing.innermost(receiver)) == 0) {
+      HeaderStamps.share(result);
+    }
     if (result != receiver && call.isUsed()) {
       read(receiver, key, write != Write.NEVER && visit == null);
     } else if (result == receiver && write == Write.IF_FLUENT) {
@@ -124,6 +149,10 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
     Object map = keyed ? backing.hashTable(receiver) : null;
     if (map == null) {
       backing.read(receiver);
+    } else if (Memory.LINKED.mark(map) != 0) {
+      if (!Memory.LINKED.needsNoRead(map)) {
+        Stamps.readKey(map, key, true);
+      }
     } else {
       Stamp stamp = afterAnUnseenWrite ? Stamps.ofKeySince(map, key, null) : Stamps.ofKey(map, key);
       Actor.take(call.derived == null ? stamp : Stamp.without(stamp, call.derived));
@@ -132,18 +161,18 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
 
   private void stamp(
       Object receiver, @Nullable Object key, @Nullable Object value, Churn.@Nullable Visit visit) {
-    if (Actor.labelOfWrites(Custody.peekZone()) == null) {
+    if (Actor.labelOfWrites() == null) {
       return;
     }
     Object map = keyed ? backing.hashTable(receiver) : null;
-    if (map != null) {
-      Scratch.noteIfEmpty(map);
+    if (map != null && (value instanceof Sealed || !Memory.LINKED.needsNoWrite(map))) {
+      Scratch.noteIfEmpty(map, call);
       if (value instanceof Sealed) {
         Stamps.writeKeys(map, call);
       } else {
         Stamps.writeKey(map, key, call, visit);
       }
-    } else if (!(value instanceof Sealed && (key == null || key == value))) {
+    } else if (map == null && !(value instanceof Sealed && (key == null || key == value))) {
       backing.write(receiver, call);
     }
   }

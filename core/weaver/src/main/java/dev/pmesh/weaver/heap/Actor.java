@@ -22,12 +22,24 @@ final class Actor {
   }
 
   /** Null if a write needs no stamp. */
+  static @Nullable Label labelOfWrites() {
+    return Memory.LINKED.clearance().labelOfWrites();
+  }
+
+  /** The same, worked out anew for this thread's zone. */
   static @Nullable Label labelOfWrites(@Nullable Zone zone) {
+    Label held = labelHeld(zone);
+    return held == null ? null : Initialisation.narrow(held);
+  }
+
+  /** The same, outside an {@link Initialisation}. */
+  static @Nullable Label labelHeld(@Nullable Zone zone) {
     Label held = zone == null ? Custody.held().join(Variables.untracked()) : zone.label();
-    if (Label.PUBLIC.covers(held) || (zone != null && zone.gate().hasOneLabel())) {
-      return null;
-    }
-    return Initialisation.narrow(held);
+    return Label.PUBLIC.covers(held) || (zone != null && zone.gate().hasOneLabel()) ? null : held;
+  }
+
+  static long request() {
+    return Memory.LINKED.clearance().request();
   }
 
   static long request(@Nullable Zone zone) {
@@ -36,9 +48,8 @@ final class Actor {
 
   /** What a write at the site would leave now. */
   static @Nullable Stamp stamp(Site site) {
-    Zone zone = Custody.peekZone();
-    Label label = labelOfWrites(zone);
-    return label == null ? null : new Stamp(site, label, request(zone), null);
+    Label label = labelOfWrites();
+    return label == null ? null : new Stamp(site, label, request(), null);
   }
 
   /** Woven code has read a place. A thread with no zone and no task keeps the label. */
@@ -67,19 +78,20 @@ final class Actor {
     }
   }
 
-  private static void raise(Stamp all, boolean keep) {
+  static void raise(@Nullable Stamp all, boolean keep) {
     for (Stamp each = all; each != null; each = each.next()) {
       raiseByOne(each, keep);
     }
   }
 
   private static void raiseByOne(Stamp stamp, boolean keep) {
-    if (isExempt(stamp.site())) {
+    Clearance own = Memory.LINKED.clearance();
+    Label label = stamp.label();
+    if (own.hasRead(label) || isExempt(stamp.site())) {
       return;
     }
     Initialisation unfed = Initialisation.unfed();
-    Label label = stamp.label();
-    if (!Custody.covers(label) && !Custody.wasReleased(stamp.request(), label)) {
+    if (!own.covers(label) && !Custody.wasReleased(stamp.request(), label)) {
       String origin = stamp.site().origin();
       if (!Custody.gain(label, origin) && (keep || Callers.isForWovenCode())) {
         Custody.gainOrKeep(label, origin);
@@ -96,7 +108,7 @@ final class Actor {
    * @return null if there is nothing to give back
    */
   static @Nullable Runnable borrow(Stamp stamp) {
-    if (Custody.peekZone() != null) {
+    if (Memory.LINKED.clearance().hasRead(stamp.label()) || Custody.peekZone() != null) {
       take(stamp);
       return null;
     }

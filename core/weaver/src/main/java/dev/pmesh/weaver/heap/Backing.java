@@ -1,6 +1,5 @@
 package dev.pmesh.weaver.heap;
 
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.authors.Treatment;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.PerClass;
@@ -267,7 +266,7 @@ final class Backing {
   }
 
   static void writeThrough(Object holder, Site site) {
-    if (Actor.labelOfWrites(Custody.peekZone()) != null) {
+    if (Actor.labelOfWrites() != null) {
       of(holder.getClass()).write(holder, site);
     }
   }
@@ -325,8 +324,11 @@ final class Backing {
     Backing backing = this;
     Object each = holder;
     for (int depth = 0; depth < MAX_DEPTH; ) {
-      Stamp all = Stamps.inTheTable(each);
-      Actor.take(withOrder ? all : Stamp.withoutPart(all, Site.ORDER));
+      if (withOrder || Memory.LINKED.mark(each) != 0) {
+        Stamps.read(each, true);
+      } else {
+        Actor.take(Stamp.withoutPart(Stamps.inTheTable(each), Site.ORDER));
+      }
       for (long shadow : backing.shadows) {
         Actor.take(Shadows.read(each, shadow));
       }
@@ -347,10 +349,10 @@ final class Backing {
 
   /** As {@link #read}, for code that may not be woven. */
   void pass(Object holder) {
-    Actor.pass(Stamps.inTheTable(holder));
+    Stamps.read(holder, false);
     Object contents = innermost(holder);
     if (contents != holder) {
-      Actor.pass(Stamps.inTheTable(contents));
+      Stamps.read(contents, false);
     }
   }
 
@@ -365,7 +367,7 @@ final class Backing {
           Memory.LINKED.watch(ENTRY_VALUE);
         }
         if (backing.scratch) {
-          Scratch.noteIfEmpty(each);
+          Scratch.noteIfEmpty(each, site);
         }
         Stamps.write(each, site);
         for (long field : backing.arrays) {
@@ -393,6 +395,24 @@ final class Backing {
       backing = backing.ofNext(next);
     }
     return each;
+  }
+
+  /** The {@link #innermost} object, if all on the way are the JDK's containers and keep nothing. */
+  @Nullable Object plainContents(Object holder) {
+    Backing backing = this;
+    Object each = holder;
+    for (int depth = 1; depth < MAX_DEPTH; depth++) {
+      Object next = backing.next(each);
+      if (next == null) {
+        return each;
+      }
+      if (!backing.container || backing.type.getClassLoader() != null) {
+        break;
+      }
+      each = next;
+      backing = backing.ofNext(next);
+    }
+    return null;
   }
 
   /** The object that has the contents. */

@@ -1,6 +1,9 @@
 package dev.pmesh.weaver.heap;
 
 import java.util.HashMap;
+import java.util.Hashtable;
+import java.util.List;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 record Bins(long table, long hash, long next, int hashBits) {
   private static final Bins PLAIN = within(HashMap.class, -1);
   private static final Bins CONCURRENT = within(ConcurrentHashMap.class, Integer.MAX_VALUE);
+
+  private static final List<Class<?>> TABLES =
+      List.of(HashMap.class, ConcurrentHashMap.class, Hashtable.class, WeakHashMap.class);
 
   private static Bins within(Class<?> map, int hashBits) {
     Class<?> node = Class.forName(map.getModule(), map.getName() + "$Node");
@@ -22,6 +28,17 @@ record Bins(long table, long hash, long next, int hashBits) {
   /** Null for any other object. */
   static @Nullable Bins of(@Nullable Object map) {
     return map instanceof HashMap ? PLAIN : map instanceof ConcurrentHashMap ? CONCURRENT : null;
+  }
+
+  /** The size of the table of any of the JDK's hash maps. Less than zero for any other object. */
+  static int slotsOf(Object map) {
+    for (Class<?> type : TABLES) {
+      if (type.isInstance(map)) {
+        Object table = Memory.LINKED.reference(map, Memory.LINKED.offset(type, "table"));
+        return table instanceof Object[] slots ? slots.length : 0;
+      }
+    }
+    return -1;
   }
 
   /** False only if no key has this hash code. */

@@ -6,9 +6,12 @@ import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.V1_6;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -34,6 +37,9 @@ final class Body {
 
   private final int ownLocals;
   private final boolean changesZone;
+  private final Set<Object> kept;
+  private final Map<AbstractInsnNode, Integer> sites = new HashMap<>();
+  private final Map<AbstractInsnNode, Step> byCode = new HashMap<>();
   private final InsnList prologue = new InsnList();
   private int brackets;
   private int loans;
@@ -61,7 +67,9 @@ final class Body {
     this.method = method;
     this.loader = loader;
     this.ownLocals = method.maxLocals;
-    @Nullable Frame<BasicValue>[] states = Origins.of(owner.name, method, loader);
+    Origins.Findings findings = Origins.of(owner.name, method, loader);
+    @Nullable Frame<BasicValue>[] states = findings.states();
+    this.kept = findings.kept();
     int index = 0;
     int line = 0;
     boolean early = isConstructor();
@@ -96,6 +104,28 @@ final class Body {
                     && (!call.owner.startsWith("java") || call.owner.endsWith("Closeable")));
   }
 
+  /** Null for an instruction that was put in, or that cannot be reached. */
+  @Nullable Step stepOf(@Nullable AbstractInsnNode code) {
+    if (byCode.isEmpty()) {
+      steps.forEach(step -> byCode.put(step.code, step));
+    }
+    return byCode.get(code);
+  }
+
+  /** The number of the step's site, which is the same in a loop's copy. */
+  int siteOf(Step step, Supplier<Site> site) {
+    return sites.computeIfAbsent(step.code, first -> Site.register(site.get()));
+  }
+
+  boolean hasBrackets() {
+    return brackets > 0;
+  }
+
+  /** A frame's variables, once {@link #finish} has put in the brackets. */
+  List<Object> withBrackets(List<Object> own) {
+    return Code.withObjectsAt(own, ownLocals, brackets);
+  }
+
   boolean changesZone() {
     return changesZone;
   }
@@ -103,6 +133,11 @@ final class Body {
   /** Whether no other code has the object, so that it needs no barrier. */
   boolean isPrivate(BasicValue value) {
     return Origins.isUnderConstruction(value) || (!changesZone && Origins.isNew(value));
+  }
+
+  /** Whether what the instruction makes, if anything, may come to need barriers. */
+  boolean isShared(AbstractInsnNode maker) {
+    return changesZone || !kept.contains(maker);
   }
 
   boolean isConstructor() {
@@ -185,7 +220,7 @@ final class Body {
     }
     for (AbstractInsnNode each : code) {
       if (each instanceof FrameNode frame) {
-        frame.local = Code.withObjectsAt(frame.local, ownLocals, brackets);
+        frame.local = withBrackets(frame.local);
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.pmesh.weaver.heap;
 
+import static java.util.Map.entry;
+import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
@@ -11,8 +13,10 @@ import static org.objectweb.asm.Opcodes.V1_7;
 
 import dev.pmesh.weaver.authors.Treatment;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -40,6 +44,24 @@ final class CallWeaver {
 
   private static final Pattern SUPPLIER =
       Pattern.compile("(java/util/function|com/google/common/base)/Supplier");
+
+  /** By the type that a call names: the hook that knows the usual classes of its receivers. */
+  private static final Map<String, String> FAMILIES =
+      Map.ofEntries(
+          entry("java/util/List", "ofAList"),
+          entry("java/util/ArrayList", "ofAList"),
+          entry("java/util/Collection", "ofAList"),
+          entry("java/util/Queue", "ofAQueue"),
+          entry("java/util/Deque", "ofAQueue"),
+          entry("java/util/ArrayDeque", "ofAQueue"),
+          entry("java/util/PriorityQueue", "ofAQueue"),
+          entry("java/util/Map", "ofAMap"),
+          entry("java/util/HashMap", "ofAMap"),
+          entry("java/util/Set", "ofASet"),
+          entry("java/util/HashSet", "ofASet"),
+          entry("java/util/Iterator", "ofAnIterator"),
+          entry("java/lang/StringBuilder", "ofAText"),
+          entry("java/nio/ByteBuffer", "ofABuffer"));
 
   private final Body body;
   private final Body.Step step;
@@ -92,6 +114,7 @@ final class CallWeaver {
     if (step.code() instanceof MethodInsnNode call && leavesWovenCode(call, body.loader)) {
       new CallWeaver(body, step, position, call).weave();
     } else if (step.code() instanceof InvokeDynamicInsnNode join
+        && HeapBarriers.IN_CODE
         && join.name.startsWith("makeConcat")) {
       new CallWeaver(
               body,
@@ -141,8 +164,13 @@ final class CallWeaver {
   }
 
   private static boolean leavesWovenCode(MethodInsnNode call, ClassLoader loader) {
-    return Outline.find(call.owner, loader, type -> type.methods().contains(call.name + call.desc))
-        == null;
+    return (HeapBarriers.IN_CODE || !isOfPlainComputing(call.owner))
+        && Outline.find(call.owner, loader, type -> type.methods().contains(call.name + call.desc))
+            == null;
+  }
+
+  private static boolean isOfPlainComputing(String type) {
+    return type.startsWith("java/") || type.startsWith("[");
   }
 
   /** Whether the call may read or write its receiver, or its class if it has none. */
@@ -292,6 +320,10 @@ final class CallWeaver {
         new Call(
             position, call, used, isStatic() ? null : Origins.field(receiver()), givesAConstant());
 
+    String family = isStatic() ? null : FAMILIES.get(call.owner);
+    if (family != null && (Effects.onlyReads(site) || Effects.onlyStores(site))) {
+      return onACommonContainer(site, family);
+    }
     InsnList code =
         Code.of(holder(), Code.op(DUP), Code.store(receiver), reference(0), reference(last));
     code.add(
@@ -299,7 +331,7 @@ final class CallWeaver {
             Code.site(site),
             Code.hook(Effects.onlyReads(site) ? "beforeARead" : "before"),
             Code.store(effect)));
-    if (site.storesItsFunctionsResult()) {
+    if (site.storesItsFunctionsResult() && !isGivenArithmetic()) {
       code.add(
           Code.of(
               Code.load(slots[last]),
@@ -318,6 +350,51 @@ final class CallWeaver {
             reference(0),
             Code.hook("after")));
     return code;
+  }
+
+  /** As in {@code merge(key, 1, Integer::sum)}, whose function cannot raise the zone. */
+  private boolean isGivenArithmetic() {
+    return step.code().getPrevious() instanceof InvokeDynamicInsnNode function
+        && call.name.equals("merge")
+        && function.bsm.getName().equals("metafactory")
+        && function.bsmArgs[1] instanceof Handle target
+        && target.getOwner().startsWith("java/")
+        && target.getTag() == Opcodes.H_INVOKESTATIC
+        && Callees.onlyComputes(requireNonNull(MethodReference.callOf(target)), body.loader);
+  }
+
+  /** As {@link #onReceiver}, with a fast path at each end. */
+  private InsnList onACommonContainer(Call site, String family) {
+    int receiver = slots[types.length];
+    int effect = receiver + 1;
+    int contents = effect + 1;
+    boolean reads = Effects.onlyReads(site);
+    InsnList after =
+        Code.of(
+            Code.op(Code.isReference(Type.getReturnType(call.desc)) ? DUP : ACONST_NULL),
+            Code.load(effect),
+            Code.load(receiver),
+            reference(0));
+    if (reads || site.isUsed()) {
+      after.add(Code.of(Code.load(contents), Code.hook("afterReading")));
+    } else {
+      after.add(Code.hook("afterWriting"));
+    }
+    after.add(Code.forget(contents));
+    body.after(step, after);
+    return Code.of(
+        Code.op(DUP),
+        Code.op(DUP),
+        Code.store(receiver),
+        Code.hook(family),
+        Code.op(DUP),
+        Code.store(contents),
+        Code.load(receiver),
+        reference(0),
+        reference(types.length - 1),
+        Code.site(site),
+        Code.hook(reads ? "beforeReading" : "beforeWriting"),
+        Code.store(effect));
   }
 
   /**

@@ -3,9 +3,13 @@ package dev.pmesh.weaver.heap;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.RETURN;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.weaver.authors.Treatment;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -36,6 +40,12 @@ final class Callees {
       Pattern.compile(
           "java/lang/String.(getBytes|toCharArray|split)|java/nio/\\w+Buffer.allocate(Direct)?"
               + "|java/util/Arrays.copyOf(Range)?|\\[.*\\.clone");
+  private static final Pattern OF_NUMBERS = Pattern.compile("\\([ZBCSIJFD]*\\)[ZBCSIJFD]");
+  private static final Pattern ARITHMETIC =
+      Pattern.compile(
+          "java/lang/((Strict)?Math.(?!random).*|(Long|Integer|Short|Byte|Character|Double|Float|Boolean)\\..*"
+              + "|String.(charAt|length|isEmpty|codePointAt|hashCode))");
+
   private static final Map<ClassLoader, Map<String, Boolean>> KNOWN =
       new MapMaker().weakKeys().makeMap();
 
@@ -65,6 +75,40 @@ final class Callees {
       return Code.isReference(result) && MAKES.matcher(call.owner + "." + call.name).matches();
     }
     return needsACell(result) && staysPrivate(call, RESULT, loader, depth);
+  }
+
+  /** Whether the method only works out a number from its arguments. */
+  static boolean onlyComputes(MethodInsnNode call, ClassLoader loader) {
+    return onlyComputes(call, loader, 1);
+  }
+
+  private static boolean onlyComputes(MethodInsnNode call, ClassLoader loader, int depth) {
+    if (!OF_NUMBERS.matcher(call.desc).matches()) {
+      return false;
+    }
+    if (call.owner.startsWith("java/")) {
+      return ARITHMETIC.matcher(call.owner + "." + call.name).matches();
+    }
+    if (call.getOpcode() != INVOKESTATIC || depth == MAX_DEPTH) {
+      return false;
+    }
+    Map<String, Boolean> known = KNOWN.computeIfAbsent(loader, first -> new ConcurrentHashMap<>());
+    String question = call.owner + "." + call.name + call.desc;
+    Boolean answer = known.get(question);
+    if (answer == null) {
+      MethodNode method = fixedTarget(call, loader);
+      answer =
+          method != null
+              && (method.access & ACC_SYNCHRONIZED) == 0
+              && Arrays.stream(method.instructions.toArray())
+                  .allMatch(
+                      step ->
+                          step instanceof MethodInsnNode inner
+                              ? onlyComputes(inner, loader, depth + 1)
+                              : step.getOpcode() <= RETURN);
+      known.put(question, answer);
+    }
+    return answer;
   }
 
   private static boolean needsACell(Type type) {

@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** The stamps of one object. They are read with no lock. */
 @SuppressWarnings("ReferenceEquality") // A stamp that a write does not raise stays the same object.
 final class Cell extends WeakReference<Object> {
-  /** Past this many, a map has one stamp for all its keys. A key takes about 150 bytes. */
-  static final int MAX_KEYS = 100_000;
+  /**
+   * A map may have stamps for this many keys beyond those that it has room for, and past that has
+   * one for all. They are of keys that have left, and each takes about 150 bytes.
+   */
+  static final int SPARE_KEYS = 100_000;
+
+  /** The same for a cache whose size is not known: a tenth of the heap. */
+  private static final long KEYS_OF_A_CACHE = Runtime.getRuntime().maxMemory() / 1500;
 
   private static final int FIRST_SWEEP = 32;
 
@@ -29,6 +35,12 @@ final class Cell extends WeakReference<Object> {
   private int sweepAt = FIRST_SWEEP;
 
   volatile @Nullable Churn churn;
+
+  /** The label that the array's header may have as its summary. */
+  private volatile @Nullable Label summary;
+
+  /** Stamps for which there was no number. */
+  private @Nullable Stamp unsummarised;
 
   /** Whether the object was an empty buffer or collection when it was first stamped. */
   volatile boolean beganEmpty;
@@ -86,7 +98,46 @@ final class Cell extends WeakReference<Object> {
   void write(Site site, Label label, long request) {
     if (!covers(whole, site, label, request)) {
       synchronized (this) {
+        dropTheSummaryUnlessItCovers(label);
         whole = Stamp.raised(whole, site, label, request);
+      }
+    }
+  }
+
+  private void dropTheSummaryUnlessItCovers(Label label) {
+    Label known = summary;
+    Object array = get();
+    if (known != null && array != null && !known.covers(label)) {
+      HeaderStamps.dropTheSummary(array);
+      summary = null;
+    }
+  }
+
+  /**
+   * Gives the array a {@linkplain Headers#SUMMARY summary}, if this thread has read all its stamps.
+   */
+  void summarise(Object array) {
+    Stamp seen = whole;
+    if (summary != null || (seen != null && seen == unsummarised)) {
+      return;
+    }
+    Label all = Label.PUBLIC;
+    for (Stamp each = seen; each != null; each = each.next()) {
+      if (!Memory.LINKED.clearance().hasRead(each.label())) {
+        return;
+      }
+      all = all.join(each.label());
+    }
+    // Labels that gather members would use up the numbers.
+    boolean gathers =
+        seen != null && seen.request() == Stamp.SEVERAL && !all.equals(all.withoutSubjects());
+    int number = seen == null ? Headers.BLANK : gathers ? 0 : LabelNumbers.of(all, 0);
+    synchronized (this) {
+      if (number == 0) {
+        unsummarised = seen;
+      } else if (whole == seen && anyKey == null && summary == null) {
+        summary = all;
+        Memory.LINKED.summarise(array, number);
       }
     }
   }
@@ -116,7 +167,7 @@ final class Cell extends WeakReference<Object> {
       if (keyCount >= sweepAt) {
         sweep();
       }
-      if (keyCount < MAX_KEYS) {
+      if (keyCount < SPARE_KEYS || keyCount - SPARE_KEYS < roomForKeys()) {
         Label passing = visit != null && visit.wasAbsent() ? label : null;
         addKey(new Part(key, new Stamp(site, label, request, null), passing, null));
       } else {
@@ -126,6 +177,12 @@ final class Cell extends WeakReference<Object> {
         keys = null;
       }
     }
+  }
+
+  private long roomForKeys() {
+    Object map = get();
+    int slots = map == null ? 0 : Bins.slotsOf(map);
+    return slots < 0 ? KEYS_OF_A_CACHE : 2L * slots;
   }
 
   /** Code with this label may add the key. If that has less, a later removal tells something. */

@@ -82,6 +82,12 @@ final class Cells {
   }
 
   static Cell of(Object holder) {
+    Cell cell = findOrAdd(holder);
+    HeaderStamps.moveTo(cell, holder);
+    return cell;
+  }
+
+  private static Cell findOrAdd(Object holder) {
     Cell known = find(holder);
     if (known != null) {
       return known;
@@ -93,7 +99,7 @@ final class Cells {
       return stripe(hash).add(holder, hash);
     }
     Cell own = new Cell(null);
-    return Memory.LINKED.replace(holder, field, null, own) ? own : of(holder);
+    return Memory.LINKED.replace(holder, field, null, own) ? own : findOrAdd(holder);
   }
 
   private static long spareFieldOf(Object holder) {

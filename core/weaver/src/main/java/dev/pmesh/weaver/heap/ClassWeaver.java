@@ -21,14 +21,19 @@ final class ClassWeaver {
     while (true) {
       ClassNode type = Code.parse(file, ClassReader.EXPAND_FRAMES);
       // The flight recorder has the JVM keep the woven form of an event's class as its original.
-      if (Shadows.isIn(type) || Outline.define(type, loader) == null) {
+      if (ShadowWeaver.isIn(type) || Outline.define(type, loader) == null) {
         return null;
       }
-      if (loaded == null ? Shadows.isNeededBy(type) : Shadows.offsetIn(loaded) != Shadows.NONE) {
-        Shadows.addTo(type);
+      boolean shadowed =
+          loaded == null ? ShadowWeaver.isNeededBy(type) : Shadows.offsetIn(loaded) != Shadows.NONE;
+      if (shadowed) {
+        ShadowWeaver.addTheFields(type);
       }
       weave(type, loader, tooLarge);
       NativeCall.wrapOverrides(type, loader, loaded);
+      if (shadowed) {
+        ShadowWeaver.addTheMethods(type);
+      }
       if (loaded != null) {
         Code.prepareToRedefine(type);
         Code.restoreParameterNames(type, loader);
@@ -69,24 +74,41 @@ final class ClassWeaver {
         BlindRun.weave(body);
         continue;
       }
+      if (!HeapBarriers.IN_CODE) {
+        weaveOnlyTheWaysOut(body);
+        continue;
+      }
       VariableWeaver.weave(body);
       if (body.isConstructor()) {
         constructors.add(body);
       } else {
         stampsItself |= InitialiserWeaver.weave(body) && !body.isStatic();
       }
-      CallWeaver.prepare(body);
       FieldWeaver fields = new FieldWeaver(body, madeInScopes);
+      List<LoopWeaver> loops = LoopWeaver.prepare(body, fields);
+      CallWeaver.prepare(body);
       for (Body.Step step : body.steps) {
         fields.weave(step);
         CallWeaver.weave(body, step, body.position(step));
         LambdaWeaver.weave(body, step);
         Evictions.weave(body, step);
+        Births.weave(body, step);
       }
       body.finish();
+      loops.forEach(LoopWeaver::weave);
     }
     if (stampsItself) {
       constructors.forEach(body -> new FieldWeaver(body, madeInScopes).stampTheNewObject());
     }
+  }
+
+  /** Native code is an exit, and advice in libraries asks whether woven code called it. */
+  private static void weaveOnlyTheWaysOut(Body body) {
+    CallWeaver.prepare(body);
+    for (Body.Step step : body.steps) {
+      CallWeaver.weave(body, step, body.position(step));
+      LambdaWeaver.weave(body, step);
+    }
+    body.finish();
   }
 }

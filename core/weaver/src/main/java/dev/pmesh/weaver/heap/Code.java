@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP2_X1;
+import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IRETURN;
@@ -20,6 +21,7 @@ import static org.objectweb.asm.Opcodes.V17;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +33,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -44,17 +47,25 @@ import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.BasicValue;
 
 /** Small steps in reading and writing bytecode. */
 final class Code {
   static final String OBJECT = "java/lang/Object";
   static final String CONSTRUCTOR = "<init>";
   private static final int VERSION_OFFSET = 6;
+  private static final List<Type> KINDS =
+      List.of(
+          Type.getObjectType(OBJECT),
+          Type.INT_TYPE,
+          Type.LONG_TYPE,
+          Type.FLOAT_TYPE,
+          Type.DOUBLE_TYPE);
 
   private static final Map<String, String> HOOKS =
-      Arrays.stream(Hooks.class.getDeclaredMethods())
-          .filter(method -> Modifier.isPublic(method.getModifiers()))
-          .collect(Collectors.toMap(method -> method.getName(), Type::getMethodDescriptor));
+      Arrays.stream(Hooks.class.getMethods())
+          .filter(method -> Modifier.isStatic(method.getModifiers()))
+          .collect(Collectors.toMap(method -> method.getName(), Code::linkedDescriptor));
 
   private Code() {}
 
@@ -109,7 +120,7 @@ final class Code {
     }
   }
 
-  /** No weaver here adds a branch, so the frames that a class came with still hold. */
+  /** A weaver that adds a branch adds its frame, so none has to be worked out. */
   static byte[] write(ClassNode node) {
     node.methods.forEach(Code::findNewObjectsAgain);
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
@@ -157,6 +168,19 @@ final class Code {
   static MethodInsnNode hook(String name) {
     return new MethodInsnNode(
         INVOKESTATIC, Linkage.HOOKS, name, requireNonNull(HOOKS.get(name)), false);
+  }
+
+  private static String linkedDescriptor(Method hook) {
+    return Type.getMethodDescriptor(hook)
+        .replace(Type.getInternalName(Shadow.class), Linkage.SHADOW);
+  }
+
+  static Handle bootstrap(String hook) {
+    return new Handle(H_INVOKESTATIC, Linkage.HOOKS, hook, requireNonNull(HOOKS.get(hook)), false);
+  }
+
+  static boolean isAtLeast(ClassNode type, int version) {
+    return (type.version & 0xFFFF) >= version;
   }
 
   static InsnList of(AbstractInsnNode... steps) {
@@ -229,6 +253,35 @@ final class Code {
   static @Nullable AbstractInsnNode previous(AbstractInsnNode step) {
     AbstractInsnNode previous = step.getPrevious();
     return previous == null || previous.getOpcode() >= 0 ? previous : previous(previous);
+  }
+
+  /** The slots that a variable takes, by its type in a frame. */
+  static int sizeOf(Object type) {
+    return type.equals(Opcodes.LONG) || type.equals(Opcodes.DOUBLE) ? 2 : 1;
+  }
+
+  /** As a frame has it. That of no value is {@code TOP}. */
+  static Object frameType(Type type) {
+    return switch (type.getSort()) {
+      case Type.VOID -> Opcodes.TOP;
+      case Type.LONG -> Opcodes.LONG;
+      case Type.FLOAT -> Opcodes.FLOAT;
+      case Type.DOUBLE -> Opcodes.DOUBLE;
+      case Type.ARRAY, Type.OBJECT -> type.getInternalName();
+      default -> Opcodes.INTEGER;
+    };
+  }
+
+  /** A type with the right opcodes, for a type in a frame or a value of an analysis. */
+  static Type kindOf(Object type) {
+    if (type instanceof BasicValue value) {
+      Type known = value.getType();
+      return known == null ? Type.VOID_TYPE : isReference(known) ? KINDS.get(0) : known;
+    }
+    return KINDS.stream()
+        .filter(kind -> frameType(kind).equals(type))
+        .findAny()
+        .orElse(KINDS.get(0));
   }
 
   /** A frame's variables, with some more from the given slot on. */

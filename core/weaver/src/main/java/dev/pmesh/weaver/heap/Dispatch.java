@@ -5,14 +5,155 @@ import dev.pmesh.enforcer.Sealed;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 
 /** The slow paths of {@link Hooks}. {@link Linkage} makes it a subclass of the copy. */
 final class Dispatch extends Hooks implements Memory {
+  Dispatch() {
+    super(Sealed.class);
+  }
+
+  static long thread() {
+    return threadId();
+  }
+
+  static Permit permitOf(long thread) {
+    return permitAt(thread);
+  }
+
+  static void show(long thread, Permit permit) {
+    showPermit(thread, permit);
+  }
+
+  static int hashAt() {
+    return HASH_AT;
+  }
+
+  @Override
+  public boolean hasRoomForMarks() {
+    return NUMBER_BITS != 0;
+  }
+
+  @Override
+  public long mark(Object holder) {
+    return Math.max(0, markOrSummary(holder));
+  }
+
+  @Override
+  public long markOrSummary(Object holder) {
+    long header = header(holder);
+    VarHandle.loadLoadFence();
+    if (!isMoved(header)) {
+      return markIn(header);
+    }
+    return Births.mayHaveAMark(holder.getClass()) ? markUnderALock(holder) : 0;
+  }
+
+  @Override
+  public void summarise(Object array, int number) {
+    long hash = (long) System.identityHashCode(array) << HASH_AT;
+    replaceMark(array, hash, number, SUMMARY);
+  }
+
+  @Override
+  public int hashOf(long mark) {
+    return hashIn(mark);
+  }
+
+  @Override
+  public boolean remark(Object holder, long old, int number, long flags) {
+    return replaceMark(holder, old, number, flags);
+  }
+
+  @Override
+  public boolean needsNoRead(Object holder) {
+    return isReadableByKey(holder);
+  }
+
+  @Override
+  public boolean needsNoWrite(Object holder) {
+    return isWritableByKey(holder);
+  }
+
+  @Override
+  public Clearance clearance() {
+    return ThreadPermit.current();
+  }
+
+  @Override
+  public void lapse() {
+    ThreadPermit.current().lapseIfGranted();
+  }
+
+  @Override
+  public Shadows.@Nullable Content content(Object holder, long shadow) {
+    Shadow own = (Shadow) rawReference(holder, shadow);
+    VarHandle.loadLoadFence();
+    return own == null ? null : (Shadows.Content) own.content;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // It asks whether the shadow has changed.
+  public boolean replaceContent(
+      Object holder, long shadow, Shadows.@Nullable Content old, Shadows.Content content) {
+    Shadow own = (Shadow) rawReference(holder, shadow);
+    return (own == null ? null : own.content) == old
+        && rawReplace(holder, shadow, own, new Shadow(content, false, false));
+  }
+
+  @Override
+  public void setNumber(Object holder, long offset, int value) {
+    rawPutInt(holder, offset, value);
+    VarHandle.storeStoreFence();
+  }
+
+  @Override
+  protected @Nullable Permit onNoPermit() {
+    ThreadPermit own = ThreadPermit.current();
+    return own.isGranted() ? own : null;
+  }
+
+  @Override
+  protected void onBirth(Object holder) {
+    long mark = ThreadPermit.current().nextMark();
+    if (mark != 0) {
+      markNew(holder, mark);
+    }
+  }
+
+  @Override
+  protected void onAdopt(Object result, boolean withGroups) {
+    Object contents = Births.contentsOf(result);
+    if (contents != null && !mayBeStamped(contents)) {
+      long mark = ThreadPermit.current().nextMark();
+      if (mark != 0) {
+        markIfUnmarked(contents, mark);
+        if (withGroups && result instanceof Map<?, ?> groups) {
+          for (Object group : groups.values()) {
+            adopt(group);
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  protected @Nullable MethodHandle onLinkField(MethodType shape, String field) {
+    MethodHandle own = ShadowWeaver.barrier(shape, field);
+    Class<?> owner = shape.parameterType(0);
+    if (own == null && Shadows.find(owner, Type.getInternalName(owner), field) != Shadows.NONE) {
+      watch(field.hashCode()); // To list a field does not note its name.
+    }
+    return own;
+  }
+
   @Override
   public void start() {
     switchOn();
@@ -89,8 +230,12 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  protected void onReadShadow(Object stamps, int name) {
-    Actor.takeField((Stamp) stamps, name);
+  protected void onReadShadow(Object holder, Shadow shadow, int name) {
+    ThreadPermit own = ThreadPermit.current();
+    if (!own.admit(shadow)) {
+      Shadows.Content content = (Shadows.Content) shadow.content;
+      Actor.takeField(content.birth() == null ? content.stamps() : Stamps.ofAll(holder), name);
+    }
   }
 
   @Override
@@ -102,7 +247,7 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onRead(Object holder) {
-    Actor.take(Stamps.inTheTable(holder));
+    Stamps.read(holder, true);
   }
 
   @Override
@@ -113,7 +258,7 @@ final class Dispatch extends Hooks implements Memory {
   @Override
   protected void onWriteArray(Object array, @Nullable Object value, int site) {
     if (!(value instanceof Sealed)) {
-      Stamps.write(array, Site.numbered(site));
+      ThreadPermit.current().write(array, site);
     }
   }
 
@@ -129,7 +274,7 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onReadInJdk(Object container) {
-    Actor.pass(Stamps.inTheTable(container));
+    Stamps.read(container, false);
   }
 
   @Override
@@ -144,12 +289,21 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onReadKeyInJdk(Object map, @Nullable Object key) {
-    Actor.pass(Stamps.ofKey(map, key));
+    Stamps.readKey(map, key, false);
   }
 
   @Override
   protected void onReadReflected(Field field, @Nullable Object holder) {
-    ReflectedFields.read(field, holder);
+    Shadows.Layout own = layoutFor(field, holder);
+    if (own == null || holder == null) {
+      if (isStamped(field.getName().hashCode())) {
+        ReflectedFields.read(field, holder);
+      }
+    } else if (rawReference(holder, own.shadow) instanceof Shadow shadow
+        && !isFieldReadable(shadow)
+        && !ThreadPermit.current().admit(shadow)) {
+      ReflectedFields.read(field, holder);
+    }
   }
 
   @Override
@@ -194,7 +348,25 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onWriteReflected(Field field, @Nullable Object holder) {
-    ReflectedFields.write(field, holder);
+    Shadows.Layout own = layoutFor(field, holder);
+    if (own != null
+        && holder != null
+        && !Modifier.isFinal(field.getModifiers())
+        && rawReference(holder, own.shadow) instanceof Shadow shadow
+        && isOwn(shadow)
+        && shadow.liable == null) {
+      setNumber(holder, own.list, rawInt(holder, own.list) | 1 << field.getName().hashCode());
+    } else {
+      ReflectedFields.write(field, holder);
+    }
+  }
+
+  /** Null unless the holder has the field, and a shadow for it. */
+  private static Shadows.@Nullable Layout layoutFor(Field field, @Nullable Object holder) {
+    Class<?> type = field.getDeclaringClass();
+    return Modifier.isStatic(field.getModifiers()) || !type.isInstance(holder)
+        ? null
+        : Shadows.ownOf(type);
   }
 
   @Override

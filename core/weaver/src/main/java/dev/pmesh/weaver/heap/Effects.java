@@ -172,6 +172,11 @@ final class Effects {
         && !call.storesItsFunctionsResult();
   }
 
+  /** Whether the call would only store what it is given in one of the JDK's containers. */
+  static boolean onlyStores(Call call) {
+    return writeOf(call) == Access.Write.BEFORE && !call.takesAFunction() && !call.isNamed(EMPTIES);
+  }
+
   /** The class with no barriers whose code the call runs, or null if it runs woven code. */
   private static @Nullable Class<?> baseThatAnswers(Call call, Class<?> receiver) {
     if (receiver.isHidden()) {

@@ -21,6 +21,10 @@ final class FieldSite extends Site {
     this.name = name;
   }
 
+  boolean isConstruction() {
+    return name.equals(CONSTRUCTED);
+  }
+
   /** Where the class that declares the field has its {@link Shadows shadow}, if it has one. */
   long shadowIn(Object holder) {
     long known = shadow;

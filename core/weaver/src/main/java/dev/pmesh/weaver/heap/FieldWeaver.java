@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.DUP_X1;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.IADD;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
@@ -22,6 +23,7 @@ import static org.objectweb.asm.Opcodes.PUTSTATIC;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Opcodes.SWAP;
+import static org.objectweb.asm.Opcodes.V1_7;
 
 import java.util.List;
 import org.objectweb.asm.Type;
@@ -58,7 +60,7 @@ record FieldWeaver(Body body, boolean madeInScopes) {
     if (code instanceof FieldInsnNode field) {
       switch (field.getOpcode()) {
         case GETFIELD -> getField(step, field);
-        case PUTFIELD -> putField(step, field);
+        case PUTFIELD -> body.before(step, beforeAStore(step));
         default -> accessStatic(step, field);
       }
     } else if (code.getOpcode() == ARETURN
@@ -76,14 +78,37 @@ record FieldWeaver(Body body, boolean madeInScopes) {
     } else if (Code.isIn(code, IASTORE, SASTORE)
         && !body.isPrivate(step.operand(2))
         && !fillsANewArray(step)) {
-      Site site = new Site(body.position(step), Origins.field(step.operand(2)), "array");
-      write(
-          step,
-          element(code.getOpcode() - IASTORE),
-          Code.of(Code.op(DUP2), Code.op(POP)),
-          site,
-          "writeArray");
+      Type type = element(code.getOpcode() - IASTORE);
+      InsnList array = Code.of(Code.op(DUP2), Code.op(POP));
+      InsnList barrier = Code.of(Code.number(siteOfAStore(step)), Code.hook("writeArray"));
+      body.before(step, write(type, array, barrier));
     }
+  }
+
+  int siteOfAStore(Body.Step toAnArray) {
+    return body.siteOf(
+        toAnArray,
+        () -> new Site(body.position(toAnArray), Origins.field(toAnArray.operand(2)), "array"));
+  }
+
+  /** Takes the field's object, unless it is static. Gives whether a read would change nothing. */
+  InsnList isReadable(FieldInsnNode field) {
+    AbstractInsnNode name =
+        Code.number((isCaptured(field.name) ? FieldSite.CONSTRUCTED : field.name).hashCode());
+    if (field.getOpcode() == GETSTATIC) {
+      var holder = new LdcInsnNode(FieldSite.holderOfStatics(body.owner.name));
+      return Code.of(holder, name, Code.hook("isUnstamped"));
+    }
+    if (isOwn(field, 0)) {
+      boolean shadowed = ShadowWeaver.isIn(body.owner);
+      return Code.of(
+          name, shadowed ? ShadowWeaver.callTheTest(body.owner) : Code.hook("isUnstamped"));
+    }
+    if (mayHaveAShadow(field)) {
+      return Code.of(name, ShadowWeaver.linkTheTest(field));
+    }
+    HeapBarriers.watch(field.name);
+    return Code.of(name, Code.hook("isUnstampedName"));
   }
 
   /** For a class whose objects are used by code that has not read them from a stamped place. */
@@ -98,7 +123,7 @@ record FieldWeaver(Body body, boolean madeInScopes) {
     }
   }
 
-  private static Type element(int offset) {
+  static Type element(int offset) {
     return offset < ELEMENTS.size() ? ELEMENTS.get(offset) : Type.INT_TYPE;
   }
 
@@ -115,35 +140,64 @@ record FieldWeaver(Body body, boolean madeInScopes) {
     }
     InsnList read = Code.tuck(Type.getType(field.desc).getSize());
     AbstractInsnNode name = Code.number((captured ? FieldSite.CONSTRUCTED : field.name).hashCode());
-    if (Shadows.isIn(body.owner) && isOwn(field, 0)) {
-      read.add(
-          Code.of(
-              Code.hook("order"),
-              new FieldInsnNode(GETFIELD, field.owner, Linkage.NAME, Shadows.TYPE),
-              name,
-              Code.hook("readShadow")));
+    boolean isFinal = isFinal(field);
+    if (isOwn(field, 0) && !ShadowWeaver.isIn(body.owner)) {
+      read.add(Code.of(name, Code.hook(isFinal ? "readFinalField" : "readField")));
+    } else if (isOwn(field, 0) || mayHaveAShadow(field)) {
+      if (!isFinal) {
+        read.add(Code.hook("order"));
+      }
+      read.add(name);
+      read.add(isOwn(field, 0) ? ShadowWeaver.callTheReader(body.owner) : ShadowWeaver.link(field));
     } else {
-      read.add(Code.of(name, Code.hook(isOwn(field, ACC_FINAL) ? "readFinalField" : "readField")));
+      if (!Code.isAtLeast(body.owner, V1_7)) {
+        HeapBarriers.watch(field.name);
+      }
+      read.add(Code.of(name, Code.hook("readField")));
     }
     body.before(step, Code.of(Code.op(DUP)));
     body.after(step, read);
   }
 
-  private void putField(Body.Step step, FieldInsnNode field) {
+  /** The barrier for a store to an object's field. It leaves the stack as it finds it. */
+  InsnList beforeAStore(Body.Step step) {
+    FieldInsnNode field = (FieldInsnNode) step.code();
     boolean ofThis = Origins.isUnderConstruction(step.operand(1));
     if ((ofThis ? step.early() : body.isPrivate(step.operand(1)))
         || isAScope(field)
         || keepsAHashCode(field)) {
-      return;
+      return new InsnList();
     }
-    boolean isNew = (ofThis || isOwn(field, ACC_FINAL)) && !madeInScopes;
     Site site = new FieldSite(body.position(step), field.owner, field.name);
-    write(
-        step,
-        Type.getType(field.desc),
-        Code.of(Code.op(DUP)),
-        site,
-        isNew ? "writeNewField" : "writeField");
+    Type type = Type.getType(field.desc);
+    InsnList holder = Code.of(Code.op(DUP));
+    if ((ofThis || isOwn(field, ACC_FINAL)) && !madeInScopes) {
+      return write(type, holder, site, "writeNewField");
+    }
+    if (isOwn(field, 0) && !ShadowWeaver.isIn(body.owner)) {
+      return write(type, holder, site, "writeField");
+    }
+    if (isOwn(field, 0) && Origins.isSelf(step.operand(1))) {
+      return write(type, holder, withName(site, ShadowWeaver.callTheWriter(body.owner)));
+    }
+    return mayHaveAShadow(field)
+        ? write(type, holder, withName(site, ShadowWeaver.link(field)))
+        : write(type, holder, site, "writeField");
+  }
+
+  private static InsnList withName(Site site, AbstractInsnNode barrier) {
+    return Code.of(Code.number(site.part), Code.site(site), barrier);
+  }
+
+  /** Whether the barrier can be linked, and the field is not plainly of a class with no shadow. */
+  private boolean mayHaveAShadow(FieldInsnNode field) {
+    return Code.isAtLeast(body.owner, V1_7) && !field.owner.startsWith("java/");
+  }
+
+  private boolean isFinal(FieldInsnNode field) {
+    Outline declaring =
+        Outline.find(field.owner, body.loader, type -> type.fields().contains(field.name));
+    return declaring != null && declaring.finals().contains(field.name);
   }
 
   /** A hash code that is kept for later tells nothing that the other fields do not. */
@@ -170,23 +224,28 @@ record FieldWeaver(Body body, boolean madeInScopes) {
     LdcInsnNode holder = new LdcInsnNode(FieldSite.holderOfStatics(declaring.name()));
     if (field.getOpcode() == PUTSTATIC) {
       Site site = new FieldSite(body.position(step), declaring.name(), field.name);
-      write(step, Type.getType(field.desc), Code.of(holder), site, "writeField");
+      body.before(step, write(Type.getType(field.desc), Code.of(holder), site, "writeField"));
     } else if (!onlyCounts(field, -1)) {
-      body.after(step, Code.of(holder, Code.number(field.name.hashCode()), Code.hook("readField")));
+      String hook = declaring.finals().contains(field.name) ? "readFinalField" : "readField";
+      body.after(step, Code.of(holder, Code.number(field.name.hashCode()), Code.hook(hook)));
     }
   }
 
-  private void write(Body.Step step, Type type, InsnList holder, Site site, String hook) {
+  private InsnList write(Type type, InsnList holder, Site site, String hook) {
+    return write(type, holder, Code.of(Code.site(site), Code.hook(hook)));
+  }
+
+  private InsnList write(Type type, InsnList holder, InsnList barrier) {
     int spare = body.spare();
     InsnList code = Code.of(new VarInsnNode(type.getOpcode(ISTORE), spare));
     code.add(holder);
     code.add(Code.isReference(type) ? Code.load(spare) : Code.op(ACONST_NULL));
-    code.add(
-        Code.of(Code.site(site), Code.hook(hook), new VarInsnNode(type.getOpcode(ILOAD), spare)));
+    code.add(barrier);
+    code.add(new VarInsnNode(type.getOpcode(ILOAD), spare));
     if (Code.isReference(type)) {
       code.add(Code.forget(spare));
     }
-    body.before(step, code);
+    return code;
   }
 
   private boolean isOwn(FieldInsnNode field, int modifiers) {

@@ -29,23 +29,41 @@ import org.slf4j.LoggerFactory;
 @AutoService(Weaving.class)
 public final class HeapBarriers implements Weaving {
   /**
+   * Whether fields, arrays and collections have barriers. {@code -Dpmesh.heap.barriers=false}
+   * leaves them out, so that computing costs what it does with no agent. It is not the default,
+   * since all work then has the label of all that the process has held. Use it for a service with
+   * {@code one_label}, which has that anyway. See journal/birth-stamps.md.
+   */
+  static final boolean IN_CODE = !"false".equals(System.getProperty("pmesh.heap.barriers"));
+
+  /**
    * Whether the JDK's containers have read barriers of their own. {@code
    * -Dpmesh.heap.containers=false} leaves them as they are. That spares all code, also gRPC's and
    * Kafka's, a load and a branch for each read of a collection. It is not the default, since a
    * serialiser or a template that walks into a shared list then gains no label. Use it only where
    * no framework is given shared objects. See journal/heap-barriers.md.
    */
-  static final boolean IN_CONTAINERS = !"false".equals(System.getProperty("pmesh.heap.containers"));
+  static final boolean IN_CONTAINERS =
+      IN_CODE && !"false".equals(System.getProperty("pmesh.heap.containers"));
 
-  private static boolean weaving;
+  private static volatile boolean weaving;
 
   @Override
-  public void declare(Weaver weaver) {}
+  public void declare(Weaver weaver) {
+    ContextChanges.declare(weaver);
+  }
 
   @Override
   public void install(Instrumentation instrumentation) throws ReflectiveOperationException {
     weave(instrumentation);
     JdkNeeds.requireAll();
+    if (!IN_CODE) {
+      Custody.noteUnwoven("every class"); // No exemption can name it.
+      LoggerFactory.getLogger(HeapBarriers.class)
+          .info("pmesh.heap.barriers is false, so all work has the label of all that is held.");
+    }
+    ContextChanges.start();
+    KnownJvms.useHeadersIfTested(instrumentation);
     Memory.LINKED.start();
     MarkTable.searchOnlyIf(Memory.LINKED::isHashed);
   }
@@ -53,6 +71,13 @@ public final class HeapBarriers implements Weaving {
   /** The label of what scopes have returned to this thread, where no variable keeps it. */
   public static Label ofUntrackedResults() {
     return Variables.untracked();
+  }
+
+  /** For code that is too old to reach a shadow: a write that only lists a field notes no name. */
+  static void watch(String field) {
+    if (weaving) {
+      Memory.LINKED.watch(field.hashCode());
+    }
   }
 
   /** Has code in no zone take its exemptions from this enforcer's policy. */
@@ -94,6 +119,9 @@ public final class HeapBarriers implements Weaving {
     Shown.written(holder);
     Actor.pass(Stamps.ofKeySince(holder, Churn.of(holder), new Churn().round()));
     Stamps.willAdd(holder, holder);
+    Stamps.read(holder, false);
+    Births.mayHaveAMark(Object.class);
+    HeaderStamps.read((long) Headers.BLANK << Headers.NUMBER_AT, false);
     Code.site(new Site(new Site.Position("", "", 0), "", ""));
 
     ArrayCasts.weave(
@@ -182,7 +210,7 @@ public final class HeapBarriers implements Weaving {
         }
         return switch (Treatment.of(name, loader)) {
           case WOVEN -> ClassWeaver.weave(file, requireNonNull(loader), loaded);
-          case OPAQUE -> ArrayCasts.weave(file, loaded != null);
+          case OPAQUE -> IN_CODE ? ArrayCasts.weave(file, loaded != null) : null;
           case PLUMBING -> null;
         };
       } catch (AnalyzerException | RuntimeException | LinkageError e) {

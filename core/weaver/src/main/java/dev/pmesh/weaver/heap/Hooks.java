@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.heap;
 
 import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.LambdaConversionException;
 import java.lang.invoke.LambdaMetafactory;
 import java.lang.invoke.MethodHandle;
@@ -12,6 +13,7 @@ import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,17 @@ import org.jspecify.annotations.Nullable;
 public abstract class Hooks extends SlowPaths {
   private static final int NAME_WORDS = 64;
   private static final Object WAS_PLAIN = new Object();
+
+  /**
+   * A call that needs nothing more, unless its receiver has a stamp by the time that it returns.
+   */
+  private static final Object WAS_OWN = new Object();
+
+  private static final Permit NO_PERMIT = new Permit();
+
+  /** The class whose objects add no label to their place. */
+  private static final Class<?>[] SEALED = new Class<?>[1];
+
   private static final String SHADOW = Hooks.class.getSimpleName();
 
   /** By the low bits of a name's hash code: whether any field of that name has a stamp. */
@@ -38,7 +51,8 @@ public abstract class Hooks extends SlowPaths {
   private static int kindsWithCells;
 
   @SuppressWarnings({"StaticAssignmentInConstructor", "this-escape"})
-  protected Hooks() {
+  protected Hooks(Class<?> sealed) {
+    SEALED[0] = sealed;
     slow = this;
   }
 
@@ -59,7 +73,7 @@ public abstract class Hooks extends SlowPaths {
     STAMPED_NAMES[(name >>> 6) % NAME_WORDS] |= 1L << name;
   }
 
-  private static boolean isStamped(int name) {
+  protected static boolean isStamped(int name) {
     return (STAMPED_NAMES[(name >>> 6) % NAME_WORDS] & (1L << name)) != 0;
   }
 
@@ -71,9 +85,9 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
-  /** Its stamp was set before any other code had the object. */
+  /** Of a class with no shadow. Its stamp was set before any other code had the object. */
   public static void readFinalField(Object holder, int name) {
-    if (isStamped(name)) {
+    if (isStamped(name) && mayBeStamped(holder)) {
       readFieldSlowly(holder, name);
     }
   }
@@ -84,44 +98,215 @@ public abstract class Hooks extends SlowPaths {
   }
 
   /** Between the loads of a field and of its class's shadow. */
+  @Inline
   public static void order() {
     VarHandle.loadLoadFence();
   }
 
-  public static void readShadow(@Nullable Object stamps, int name) {
-    if (stamps != null) {
-      readShadowSlowly(stamps, name);
+  /** Between the stores of a stamp and of its place. */
+  @Inline
+  public static void orderStores() {
+    VarHandle.storeStoreFence();
+  }
+
+  @OutOfLine
+  public static void readShadow(Object holder, Shadow shadow, int name) {
+    slow.onReadShadow(holder, shadow, name);
+  }
+
+  @Inline
+  private static boolean isSealed(@Nullable Object value) {
+    return value != null && value.getClass() == SEALED[0];
+  }
+
+  /** Whether to store the value need only list its field. */
+  @Inline
+  public static boolean mayList(@Nullable Shadow shadow, @Nullable Object value) {
+    return isOwn(shadow) && !isSealed(value);
+  }
+
+  /** This thread's if it can have one, or else one that allows nothing. */
+  @Inline
+  private static Permit permit() {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return permit.writer == thread ? permit : permitSlowly();
+  }
+
+  @OutOfLine
+  private static Permit permitSlowly() {
+    Permit granted = on ? slow.onNoPermit() : null;
+    return granted == null ? NO_PERMIT : granted;
+  }
+
+  /** The shadow of a woven object that is being made. */
+  @Inline
+  public static @Nullable Shadow birth() {
+    return permit().birth;
+  }
+
+  /** Woven code has made an array or a container. It has a label only once it is written. */
+  @Inline
+  public static void born(Object holder) {
+    if (!isBorn(holder)) {
+      bornSlowly(holder);
     }
   }
 
   @OutOfLine
-  private static void readShadowSlowly(Object stamps, int name) {
-    slow.onReadShadow(stamps, name);
+  private static void bornSlowly(Object holder) {
+    if (on) {
+      slow.onBirth(holder);
+    }
+  }
+
+  /** As {@link #born}, for the arrays in it too. */
+  public static void bornWithRows(Object array, int depth) {
+    born(array);
+    if (depth > 1) {
+      for (Object row : (Object[]) array) {
+        bornWithRows(row, depth - 1);
+      }
+    }
+  }
+
+  @Inline
+  public static void bornBuffer(Object buffer) {
+    Object array = rawReference(buffer, ITS_ARRAY);
+    if (array != null) {
+      born(array);
+    }
+  }
+
+  /** As {@link #born}, for what may wrap its contents, or may not be new after all. */
+  @OutOfLine
+  public static void adopt(@Nullable Object result) {
+    if (result != null && permit().marks) {
+      slow.onAdopt(result, false);
+    }
+  }
+
+  /** The same for a map of groups, and for each of those. */
+  @OutOfLine
+  public static void adoptGroups(@Nullable Object result) {
+    if (result != null && permit().marks) {
+      slow.onAdopt(result, true);
+    }
+  }
+
+  /** The bootstrap method of a barrier for a field of another object or class. */
+  public static CallSite field(
+      MethodHandles.Lookup caller, String name, MethodType shape, String field)
+      throws ReflectiveOperationException {
+    boolean writes = shape.parameterCount() > 2;
+    MethodHandle own = slow.onLinkField(shape, field);
+    MethodType plain = shape.changeParameterType(0, Object.class);
+    if (own == null) {
+      String reads = shape.returnType() == void.class ? "readNamedField" : "isUnstampedName";
+      own = caller.findStatic(Hooks.class, writes ? "writeNamedField" : reads, plain);
+    } else if (writes) {
+      // The store is to throw its own exception.
+      MethodType test = MethodType.methodType(boolean.class, Object.class);
+      own =
+          MethodHandles.guardWithTest(
+              caller.findStatic(Objects.class, "nonNull", test),
+              own.asType(plain),
+              MethodHandles.empty(plain));
+    }
+    return new ConstantCallSite(own.asType(shape));
+  }
+
+  /** For a field of a class that has no shadow. */
+  @Inline
+  public static boolean isUnstamped(Object holder, int name) {
+    return !isStamped(name) || !mayBeStamped(holder);
+  }
+
+  /** For a field of any class, if a write that only lists it would have noted its name. */
+  @Inline
+  public static boolean isUnstampedName(Object holder, int name) {
+    return !isStamped(name);
+  }
+
+  /** A loop with no barriers has read from the array, since it had this header. */
+  @Inline
+  public static void readIfChanged(Object array, long header) {
+    if (headerOf(array) != header) {
+      readArraySlowly(array);
+    }
+  }
+
+  /** The same, as the loop is about to store to another array. */
+  @Inline
+  public static void relay(Object source, long header, @Nullable Object target, int site) {
+    if (headerOf(source) != header) {
+      readArraySlowly(source);
+      writeArraySlowly(target, null, site);
+    }
+  }
+
+  public static void readNamedField(Object holder, int name) {
+    if (isStamped(name)) {
+      readFieldSlowly(holder, name);
+    }
+  }
+
+  public static void writeNamedField(
+      @Nullable Object holder, @Nullable Object value, int name, int site) {
+    writeField(holder, value, site);
+  }
+
+  /** Gives a class's methods as reflection is to show them. */
+  public static Method[] withoutTheBarriers(Method[] methods) {
+    int count = 0;
+    Method[] others = new Method[methods.length];
+    for (Method method : methods) {
+      if (!method.getName().startsWith(SHADOW)) {
+        others[count++] = method;
+      }
+    }
+    if (count == methods.length) {
+      return methods;
+    }
+    Method[] shown = new Method[count];
+    System.arraycopy(others, 0, shown, 0, count);
+    return shown;
   }
 
   /** Gives a class's fields as reflection is to show them. */
   public static Field[] withoutTheShadow(Field[] fields) {
-    for (int i = 0; i < fields.length; i++) {
-      if (fields[i].getName().equals(SHADOW)) {
-        Field[] others = new Field[fields.length - 1];
-        System.arraycopy(fields, 0, others, 0, i);
-        System.arraycopy(fields, i + 1, others, i, others.length - i);
-        return others;
+    int count = 0;
+    Field[] others = new Field[fields.length];
+    for (Field field : fields) {
+      if (!field.getName().startsWith(SHADOW)) {
+        others[count++] = field;
       }
     }
-    return fields;
+    if (count == fields.length) {
+      return fields;
+    }
+    Field[] shown = new Field[count];
+    System.arraycopy(others, 0, shown, 0, count);
+    return shown;
+  }
+
+  public static void writeField(@Nullable Object holder, @Nullable Object value, int site) {
+    if (!isBlank()) {
+      writeFieldSlowly(holder, value, site);
+    }
   }
 
   @OutOfLine
-  public static void writeField(@Nullable Object holder, @Nullable Object value, int site) {
+  private static void writeFieldSlowly(@Nullable Object holder, @Nullable Object value, int site) {
     if (on && holder != null) {
       slow.onWriteField(holder, value, site);
     }
   }
 
+  @Inline
   public static void readArray(@Nullable Object array) {
     VarHandle.loadLoadFence();
-    if (array != null && mayBeStamped(array)) {
+    if (array != null && !isReadable(array)) {
       readArraySlowly(array);
     }
   }
@@ -134,14 +319,24 @@ public abstract class Hooks extends SlowPaths {
   /** Code that is not woven is given the object. */
   @OutOfLine
   public static void readArgument(@Nullable Object argument) {
-    if (on && argument != null && !isPlain(argument)) {
+    if (on && argument != null && !isAValue(argument) && !isPlain(argument)) {
       slow.onReadArgument(argument);
     }
   }
 
-  @OutOfLine
+  @Inline
   public static void writeArray(@Nullable Object array, @Nullable Object value, int site) {
-    if (on && array != null) {
+    if (!isWritable(array)) {
+      writeArraySlowly(array, value, site);
+    }
+  }
+
+  @OutOfLine
+  private static void writeArraySlowly(@Nullable Object array, @Nullable Object value, int site) {
+    if (on
+        && array != null
+        && !wasWritten(array, site)
+        && (isSealed(value) || !stampIfOwn(array, 0))) {
       slow.onWriteArray(array, value, site);
     }
   }
@@ -155,7 +350,7 @@ public abstract class Hooks extends SlowPaths {
 
   /** One of the JDK's containers is read, maybe by code that is not woven. */
   public static void readInJdk(@Nullable Object container) {
-    if (container != null && mayBeStamped(container)) {
+    if (container != null && !isReadable(container)) {
       readInJdkSlowly(container);
     }
   }
@@ -186,7 +381,7 @@ public abstract class Hooks extends SlowPaths {
   }
 
   public static void readKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
+    if ((kindsWithCells & kind) != 0 && !isReadableByKey(map)) {
       readKeySlowly(map, key);
     }
   }
@@ -218,7 +413,7 @@ public abstract class Hooks extends SlowPaths {
   }
 
   public static void addKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
+    if ((kindsWithCells & kind) != 0 && mayBeFollowed(map)) {
       addKeySlowly(map, key);
     }
   }
@@ -237,7 +432,9 @@ public abstract class Hooks extends SlowPaths {
 
   @OutOfLine
   public static void readReflected(Field field, @Nullable Object holder) {
-    if (isStamped(field.getName().hashCode())) {
+    if (on
+        && (field.getDeclaringClass().getClassLoader() != null
+            || isStamped(field.getName().hashCode()))) {
       slow.onReadReflected(field, holder);
     }
   }
@@ -259,7 +456,7 @@ public abstract class Hooks extends SlowPaths {
   /** A framework is given the object, and may write to it. */
   @OutOfLine
   public static void show(@Nullable Object argument, int site) {
-    if (on && argument != null && !(argument instanceof String)) {
+    if (on && argument != null && !isAValue(argument)) {
       slow.onShow(argument, site);
     }
   }
@@ -273,7 +470,7 @@ public abstract class Hooks extends SlowPaths {
 
   /** A framework stores into an array that it has found. */
   public static void writeFound(@Nullable Object array) {
-    if (array != null && mayBeStamped(array)) {
+    if (array != null && mayBeFollowed(array)) {
       writeSlowly(array);
     }
   }
@@ -292,14 +489,14 @@ public abstract class Hooks extends SlowPaths {
   public static void reflected(@Nullable Object value, Member source) {
     if (on
         && value != null
-        && !(value instanceof String)
+        && !isAValue(value)
         && source.getDeclaringClass().getClassLoader() != null) {
       slow.onReflected(value, source);
     }
   }
 
   public static void takeInJdk(@Nullable Object item, Object container, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeStamped(container) && item != null) {
+    if ((kindsWithCells & kind) != 0 && mayBeFollowed(container) && item != null) {
       takeSlowly(item, container);
     }
   }
@@ -310,7 +507,7 @@ public abstract class Hooks extends SlowPaths {
   }
 
   public static void writeInJdk(Object container, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeStamped(container)) {
+    if ((kindsWithCells & kind) != 0 && mayBeFollowed(container)) {
       writeSlowly(container);
     }
   }
@@ -321,7 +518,7 @@ public abstract class Hooks extends SlowPaths {
   }
 
   public static void writeKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
+    if ((kindsWithCells & kind) != 0 && mayBeFollowed(map)) {
       writeKeySlowly(map, key);
     }
   }
@@ -359,7 +556,7 @@ public abstract class Hooks extends SlowPaths {
 
   @OutOfLine
   public static void writeReflected(Field field, @Nullable Object holder) {
-    if (on) {
+    if (on && field.getDeclaringClass().getClassLoader() != null) {
       slow.onWriteReflected(field, holder);
     }
   }
@@ -375,7 +572,67 @@ public abstract class Hooks extends SlowPaths {
   @OutOfLine
   public static @Nullable Object beforeARead(
       @Nullable Object receiver, @Nullable Object first, @Nullable Object last, int site) {
-    return receiver != null && isPlain(receiver) ? WAS_PLAIN : before(receiver, first, last, site);
+    if (receiver == null || isAValue(receiver)) {
+      return null;
+    }
+    return isPlain(receiver) ? WAS_PLAIN : before(receiver, first, last, site);
+  }
+
+  /**
+   * As {@link #beforeARead}, for a receiver that may be one of the commonest containers.
+   *
+   * @param contents the object whose header stands for it, if it is one
+   */
+  @Inline
+  public static @Nullable Object beforeReading(
+      @Nullable Object contents,
+      @Nullable Object receiver,
+      @Nullable Object first,
+      @Nullable Object last,
+      int site) {
+    return contents != null && isReadableByKey(contents)
+        ? WAS_OWN
+        : beforeARead(receiver, first, last, site);
+  }
+
+  /** The same for a call that stores what it is given, and runs no function. */
+  @Inline
+  public static @Nullable Object beforeWriting(
+      @Nullable Object contents,
+      @Nullable Object receiver,
+      @Nullable Object first,
+      @Nullable Object last,
+      int site) {
+    return contents != null
+            && !isSealed(last)
+            && (isWritableByKey(contents) || stampANewList(contents))
+        ? WAS_OWN
+        : before(receiver, first, last, site);
+  }
+
+  /** After one of those two, if the caller uses the result. */
+  @Inline
+  public static void afterReading(
+      @Nullable Object result,
+      @Nullable Object call,
+      Object receiver,
+      @Nullable Object first,
+      @Nullable Object contents) {
+    VarHandle.loadLoadFence();
+    if (call != WAS_OWN) {
+      after(result, call, receiver, first);
+    } else if (result != receiver && contents != null && !isReadableByKey(contents)) {
+      readArgument(receiver);
+    }
+  }
+
+  /** After a write whose result is dropped. */
+  @Inline
+  public static void afterWriting(
+      @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
+    if (call != WAS_OWN && call != null) {
+      after(result, call, receiver, first);
+    }
   }
 
   /** Gives the function to pass in place of the given one. */
@@ -406,7 +663,7 @@ public abstract class Hooks extends SlowPaths {
   /** Gives the lambda to use in place of a new one. */
   @OutOfLine
   public static Object capture(Object lambda, int site) {
-    return on ? slow.onCapture(lambda, site) : lambda;
+    return on && !isBlank() ? slow.onCapture(lambda, site) : lambda;
   }
 
   public static Object serialForm(Object lambda, Object beside)
@@ -502,8 +759,15 @@ public abstract class Hooks extends SlowPaths {
   }
 
   /** A constructor stores to its own object. */
-  @OutOfLine
+  @Inline
   public static void writeNewField(Object holder, @Nullable Object value, int site) {
+    if (permit() == NO_PERMIT && on) {
+      writeNewFieldSlowly(holder, value, site);
+    }
+  }
+
+  @OutOfLine
+  private static void writeNewFieldSlowly(Object holder, @Nullable Object value, int site) {
     if (on) {
       slow.onWriteNewField(holder, value, site);
     }

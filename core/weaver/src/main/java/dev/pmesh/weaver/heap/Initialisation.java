@@ -29,6 +29,7 @@ final class Initialisation implements Runnable {
     Initialisation begun = new Initialisation();
     CURRENT.set(begun);
     RUNNING.incrementAndGet();
+    Memory.LINKED.lapse();
     if (self != null) {
       Actor.take(Stamps.ofField(self, FieldSite.CONSTRUCTED.hashCode()));
     }
@@ -64,5 +65,6 @@ final class Initialisation implements Runnable {
     }
     CURRENT.set(enclosing);
     RUNNING.decrementAndGet();
+    Memory.LINKED.lapse();
   }
 }

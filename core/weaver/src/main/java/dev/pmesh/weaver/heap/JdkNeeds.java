@@ -19,7 +19,7 @@ final class JdkNeeds {
           Map.entry("java/lang/reflect/Constructor", List.of("newInstanceWithCaller")),
           Map.entry(LINKER, List.of("downcallHandle")),
           Map.entry("java/io/ObjectOutputStream", List.of("writeObject0")),
-          Map.entry("jdk/internal/reflect/Reflection", List.of("filterFields")),
+          Map.entry("jdk/internal/reflect/Reflection", List.of("filterFields", "filterMethods")),
           Map.entry("java/util/Arrays", List.of("deepToString")),
           Map.entry("java/lang/AbstractStringBuilder", List.of("length")),
           Map.entry("java/util/HashMap", List.of("putVal", "removeNode")),

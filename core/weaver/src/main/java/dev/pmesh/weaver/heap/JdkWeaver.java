@@ -216,6 +216,9 @@ final class JdkWeaver {
   }
 
   private static void weaveReflection(MethodNode method) {
+    if ((method.access & ACC_PUBLIC) == 0) {
+      return;
+    }
     if (method.name.equals("get")) {
       atReturns(method, () -> Code.of(Code.op(DUP), Code.load(0), Code.hook("reflected")));
     }
@@ -229,6 +232,8 @@ final class JdkWeaver {
   private static void hideShadows(MethodNode method) {
     if (method.name.equals("filterFields")) {
       atReturns(method, () -> Code.of(Code.hook("withoutTheShadow")));
+    } else if (method.name.equals("filterMethods")) {
+      atReturns(method, () -> Code.of(Code.hook("withoutTheBarriers")));
     }
   }
 

@@ -2,7 +2,6 @@ package dev.pmesh.weaver.heap;
 
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
-import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.SWAP;
 
@@ -61,7 +60,7 @@ final class LambdaWeaver {
         pointAtABridge(lambda, site);
       }
     }
-    if (bound && !isCarried(lambda, body.loader)) {
+    if (bound && HeapBarriers.IN_CODE && !isCarried(lambda, body.loader)) {
       wrappers.add(Code.site(new Closure(body.position(step), shape)));
       wrappers.add(Code.hook("capture"));
     }
@@ -88,8 +87,7 @@ final class LambdaWeaver {
   }
 
   private static void pointAtABridge(InvokeDynamicInsnNode lambda, Site site) {
-    MethodInsnNode bootstrap = Code.hook("reference");
-    lambda.bsm = new Handle(H_INVOKESTATIC, bootstrap.owner, bootstrap.name, bootstrap.desc, false);
+    lambda.bsm = Code.bootstrap("reference");
     Object[] terms = Arrays.copyOf(lambda.bsmArgs, Math.max(4, lambda.bsmArgs.length));
     terms[1] = Site.register(site);
     terms[3] = terms[3] instanceof Integer flags ? flags & ~LambdaMetafactory.FLAG_SERIALIZABLE : 0;

@@ -55,6 +55,10 @@ public final class Making implements Runnable {
    */
   public void made(@Nullable Object object, @Nullable Object @Nullable [] given) {
     if (object != null && !(object instanceof Sealed)) {
+      HeaderStamps.share(object);
+      SLOTS.get(object.getClass()).stream()
+          .filter(slot -> !slot.primitive)
+          .forEach(slot -> HeaderStamps.share(Memory.LINKED.reference(object, slot.offset)));
       made(object, given, reads);
     }
   }

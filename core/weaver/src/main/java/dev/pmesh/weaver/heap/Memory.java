@@ -21,6 +21,43 @@ interface Memory {
    */
   void watchKinds(int kinds);
 
+  /** Whether this JVM's headers have room for {@linkplain Headers marks}. */
+  boolean hasRoomForMarks();
+
+  /** Zero if it has none. */
+  long mark(Object holder);
+
+  /** A summary is less than zero. */
+  long markOrSummary(Object holder);
+
+  /** Gives a summary to an array that has neither, unless a lock is in the way. */
+  void summarise(Object array, int number);
+
+  int hashOf(long mark);
+
+  /** If it gives false, read the mark again. */
+  boolean remark(Object holder, long old, int number, long flags);
+
+  /** Whether to read the object's own contents, or one key of them, would change nothing. */
+  boolean needsNoRead(Object holder);
+
+  /** Whether to stamp the object would change nothing. */
+  boolean needsNoWrite(Object holder);
+
+  /** This thread's. */
+  Clearance clearance();
+
+  /** What this thread holds may have changed, in a way that the enforcer does not see. */
+  void lapse();
+
+  /** What the shadow at this offset has. */
+  Shadows.@Nullable Content content(Object holder, long shadow);
+
+  boolean replaceContent(
+      Object holder, long shadow, Shadows.@Nullable Content old, Shadows.Content content);
+
+  void setNumber(Object holder, long offset, int value);
+
   /** See {@link PlainObjects}. */
   void listAsPlain(int position, Class<?> type, long link);
 

@@ -38,6 +38,8 @@ import org.objectweb.asm.tree.analysis.Interpreter;
  * given needs no barrier: whoever gets it later reads it from a place that has a stamp.
  */
 final class Origins extends BasicInterpreter {
+  private static final BasicValue SELF = new BasicValue(Type.getType(Origins.class));
+
   private final IdentityHashMap<Object, Origin> made = new IdentityHashMap<>();
   private final List<BasicValue> escaped = new ArrayList<>();
   private final MethodNode method;
@@ -59,6 +61,9 @@ final class Origins extends BasicInterpreter {
 
   /** Those that were both. They need their stamps, as a library may keep them where none is set. */
   private final Set<BasicValue> notToFollow = new HashSet<>();
+
+  /** Those that a woven method borrows, whose barriers cannot know that they are needless. */
+  private final Set<BasicValue> lentOut = new HashSet<>();
 
   /** A reference from one instruction, or a constructor's {@code this} if there is none. */
   private static final class Origin extends BasicValue {
@@ -87,15 +92,25 @@ final class Origins extends BasicInterpreter {
     this.loader = loader;
   }
 
-  /** The state before each instruction, which is null where none can be reached. */
-  static @Nullable Frame<BasicValue>[] of(String owner, MethodNode method, ClassLoader loader)
-      throws AnalyzerException {
+  /**
+   * What is known of a method.
+   *
+   * @param states before each instruction. One is null where none can be reached
+   * @param kept the instructions whose new objects no other code ever has
+   */
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  record Findings(@Nullable Frame<BasicValue>[] states, Set<Object> kept) {}
+
+  static Findings of(String owner, MethodNode method, ClassLoader loader) throws AnalyzerException {
     Origins origins = new Origins(method, loader, 0);
     while (true) {
       @Nullable Frame<BasicValue>[] states = origins.states(owner);
       origins.followed.retainAll(origins.givenAway);
       if (!origins.notToFollow.addAll(origins.followed)) {
-        return states;
+        origins.made.values().removeIf(origins.givenAway::contains);
+        origins.made.values().removeIf(origins.notToFollow::contains);
+        origins.made.values().removeIf(origins.lentOut::contains);
+        return new Findings(states, origins.made.keySet());
       }
     }
   }
@@ -176,6 +191,16 @@ final class Origins extends BasicInterpreter {
         && target.getName().matches("add|append|put\\w*");
   }
 
+  /** Null unless the object {@link #isNew}. */
+  static @Nullable AbstractInsnNode sourceOf(BasicValue value) {
+    return isNew(value) ? ((Origin) value).source : null;
+  }
+
+  /** Whether it is the method's {@code this}. */
+  static boolean isSelf(BasicValue value) {
+    return SELF.equals(value) || isUnderConstruction(value);
+  }
+
   static boolean isUnderConstruction(BasicValue value) {
     return value instanceof Origin origin && origin.source == null;
   }
@@ -216,7 +241,10 @@ final class Origins extends BasicInterpreter {
     if (slot == lentSlot) {
       return lent;
     }
-    return slot == 0 && method.name.equals(Code.CONSTRUCTOR) ? new Origin(null) : newValue(type);
+    if (slot == 0 && ofAnInstance) {
+      return method.name.equals(Code.CONSTRUCTOR) ? new Origin(null) : SELF;
+    }
+    return newValue(type);
   }
 
   @Override
@@ -288,6 +316,8 @@ final class Origins extends BasicInterpreter {
           || !Callees.borrows(call, i - first, loader, depth)
           || !follows(values.get(i))) {
         escape(values.get(i));
+      } else if (!call.owner.startsWith("java/")) {
+        lentOut.add(values.get(i));
       }
     }
     if (first > 0 && givesItsOwnContents(call)) {

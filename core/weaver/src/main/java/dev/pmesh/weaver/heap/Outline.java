@@ -29,6 +29,8 @@ record Outline(
     String name,
     List<String> supertypes,
     Set<String> fields,
+    Set<String> finals,
+    Set<String> volatiles,
     Set<String> methods,
     Set<String> natives,
     Set<String> yields,
@@ -86,6 +88,8 @@ record Outline(
         file.name,
         Stream.concat(Stream.of(file.superName), file.interfaces.stream()).toList(),
         file.fields.stream().map(field -> field.name).collect(Collectors.toUnmodifiableSet()),
+        fieldsWith(Modifier.FINAL, file),
+        fieldsWith(Modifier.VOLATILE, file),
         file.methods.stream()
             .map(method -> method.name + method.desc)
             .collect(Collectors.toUnmodifiableSet()),
@@ -95,6 +99,13 @@ record Outline(
             .collect(Collectors.toUnmodifiableSet()),
         VariableWeaver.methodsThatYield(file),
         file.fields.stream().anyMatch(VariableWeaver::isAScope));
+  }
+
+  private static Set<String> fieldsWith(int modifier, ClassNode file) {
+    return file.fields.stream()
+        .filter(field -> (field.access & modifier) != 0)
+        .map(field -> field.name)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** The nearest woven one of a class and its supertypes that passes the test, if any. */

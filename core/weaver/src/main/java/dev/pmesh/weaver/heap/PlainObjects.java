@@ -1,12 +1,19 @@
 package dev.pmesh.weaver.heap;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells that one of the JDK's commonest containers has no stamp, from its headers and two cache
+ * Tells that one of the JDK's commonest containers needs no read, from its headers and two cache
  * lines that all barriers share. It is copied with {@link Hooks}.
  */
-abstract class PlainObjects extends RawObjects {
+public abstract class PlainObjects extends FastPaths {
   private static final int MAX_CLASSES = 16;
   private static final Class<?>[] CLASSES = new Class<?>[MAX_CLASSES];
 
@@ -14,6 +21,77 @@ abstract class PlainObjects extends RawObjects {
   private static final int[] LINKS = new int[MAX_CLASSES];
 
   private static final long ACCESS_ORDER = rawOffset(LinkedHashMap.class, "accessOrder");
+
+  private static final Class<?> LIST_ITERATOR = new ArrayList<>().iterator().getClass();
+  private static final long ITS_LIST = rawOffset(LIST_ITERATOR, "this$0");
+  private static final Class<?> HEAP_BUFFER = ByteBuffer.allocate(0).getClass();
+  static final long ITS_ARRAY = rawOffset(ByteBuffer.class, "hb");
+  private static final long LIST_SIZE = rawOffset(ArrayList.class, "size");
+  private static final long ITS_MAP = rawOffset(HashSet.class, "map");
+
+  protected PlainObjects() {}
+
+  // Each gives the object whose header stands for a call's receiver, or null if it cannot tell.
+
+  @Inline
+  public static @Nullable Object ofAList(@Nullable Object receiver) {
+    return receiver != null && receiver.getClass() == ArrayList.class ? receiver : null;
+  }
+
+  @Inline
+  public static @Nullable Object ofAQueue(@Nullable Object receiver) {
+    Class<?> type = receiver == null ? null : receiver.getClass();
+    return type == ArrayDeque.class || type == PriorityQueue.class ? receiver : null;
+  }
+
+  @Inline
+  public static @Nullable Object ofAMap(@Nullable Object receiver) {
+    return receiver != null && receiver.getClass() == HashMap.class ? receiver : null;
+  }
+
+  @Inline
+  public static @Nullable Object ofAText(@Nullable Object receiver) {
+    return receiver instanceof StringBuilder ? receiver : null;
+  }
+
+  @Inline
+  public static @Nullable Object ofASet(@Nullable Object receiver) {
+    return wrapped(receiver, HashSet.class, ITS_MAP);
+  }
+
+  @Inline
+  public static @Nullable Object ofAnIterator(@Nullable Object receiver) {
+    return wrapped(receiver, LIST_ITERATOR, ITS_LIST);
+  }
+
+  @Inline
+  public static @Nullable Object ofABuffer(@Nullable Object receiver) {
+    return wrapped(receiver, HEAP_BUFFER, ITS_ARRAY);
+  }
+
+  @Inline
+  private static @Nullable Object wrapped(@Nullable Object receiver, Class<?> type, long link) {
+    return receiver != null && receiver.getClass() == type && !mayBeStamped(receiver)
+        ? MEMORY.getReference(receiver, link)
+        : null;
+  }
+
+  /** Whether it is a text or a boxed number, which nothing writes to. */
+  @Inline
+  protected static boolean isAValue(Object value) {
+    return value instanceof String
+        || value instanceof Integer
+        || value instanceof Long
+        || value instanceof Double
+        || value instanceof Boolean;
+  }
+
+  /** The commonest case of {@link HeaderStamps#write}: the first write to a request's own list. */
+  @OutOfLine
+  protected static boolean stampANewList(Object contents) {
+    return contents.getClass() == ArrayList.class
+        && stampIfOwn(contents, MEMORY.getInt(contents, LIST_SIZE) == 0 ? BEGAN_EMPTY : 0);
+  }
 
   /** Call it before any code is woven. */
   protected static void knowAsPlain(int position, Class<?> type, long link) {
@@ -32,7 +110,7 @@ abstract class PlainObjects extends RawObjects {
     for (int i = 0; i < MAX_CLASSES; i++) {
       if (CLASSES[i] == type) {
         Object wrapped = LINKS[i] < 0 ? null : rawReference(holder, LINKS[i]);
-        return !mayBeStamped(holder)
+        return isReadableByKey(holder)
             && !ordersByUse(holder)
             && (wrapped == null || isPlain(wrapped));
       }

@@ -20,6 +20,14 @@ abstract class RawMemory {
 
   abstract long getLong(@Nullable Object holder, long offset);
 
+  abstract long getLongVolatile(@Nullable Object holder, long offset);
+
+  abstract void putInt(Object holder, long offset, int value);
+
+  abstract void putLong(Object holder, long offset, long value);
+
+  abstract boolean compareAndSetLong(@Nullable Object holder, long offset, long old, long value);
+
   abstract @Nullable Object getReference(Object holder, long offset);
 
   abstract void putReference(Object holder, long offset, Object value);

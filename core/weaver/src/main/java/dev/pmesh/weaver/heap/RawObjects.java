@@ -6,22 +6,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Reaches objects' headers and fields for {@link Hooks}, and is copied with it. */
 abstract class RawObjects {
-  private static final RawMemory MEMORY = RawMemory.getUnsafe();
-  private static final int LOCK_BITS = 3;
-  private static final int UNLOCKED = 1;
-  private static final long HASH_AND_LOCK_BITS = findHashAndLockBits();
+  static final RawMemory MEMORY = RawMemory.getUnsafe();
+  static final int LOCK_BITS = 3;
+  static final int UNLOCKED = 1;
+
+  /** Less than zero if this JVM keeps hash codes elsewhere. Every object is then looked up. */
+  protected static final int HASH_AT = findTheHash();
+
+  static final long HASH_AND_LOCK_BITS =
+      HASH_AT < 0 ? 0 : (long) Integer.MAX_VALUE << HASH_AT | LOCK_BITS;
 
   /** Up to JDK 22, a lock that has no waiter moves the header to its owner's stack. */
-  private static final boolean LOCKS_MOVE_HEADERS = locksMoveHeaders();
+  static final boolean LOCKS_MOVE_HEADERS = locksMoveHeaders();
 
-  /** Zero if this JVM keeps hash codes elsewhere. Every object is then looked up. */
-  private static long findHashAndLockBits() {
+  private static int findTheHash() {
     for (int shift = 0; shift <= Integer.SIZE; shift++) {
       if (hashIsAt(shift)) {
-        return (long) Integer.MAX_VALUE << shift | LOCK_BITS;
+        return shift;
       }
     }
-    return 0;
+    return -1;
   }
 
   private static boolean hashIsAt(int shift) {
@@ -31,6 +35,7 @@ abstract class RawObjects {
   }
 
   /** An object gets a hash code with its first stamp, and most objects never get one. */
+  @Inline
   protected static boolean mayBeStamped(Object holder) {
     return (MEMORY.getLong(holder, 0) & HASH_AND_LOCK_BITS) != UNLOCKED;
   }
@@ -79,6 +84,10 @@ abstract class RawObjects {
 
   protected static boolean rawBoolean(Object holder, long offset) {
     return MEMORY.getBoolean(holder, offset);
+  }
+
+  protected static void rawPutInt(Object holder, long offset, int value) {
+    MEMORY.putInt(holder, offset, value);
   }
 
   protected static int rawInt(Object holder, long offset) {

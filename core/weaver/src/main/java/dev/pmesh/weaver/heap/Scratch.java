@@ -1,6 +1,5 @@
 package dev.pmesh.weaver.heap;
 
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.runtime.Members;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
@@ -35,24 +34,27 @@ final class Scratch {
   }
 
   /** Before a labelled write. */
-  static void noteIfEmpty(Object holder) {
-    if (isEmpty(holder) && Stamps.ofAll(holder) == null) {
+  static void noteIfEmpty(Object holder, Site site) {
+    if (!HeaderStamps.isOwn(holder, site) && isEmpty(holder) && Stamps.ofAll(holder) == null) {
       Cells.of(holder).beganEmpty = true;
     }
   }
 
   /** To empty what others had filled is a write like any other, unless public code does it. */
   static void forgetIfEmpty(Object holder) {
+    if (!Memory.LINKED.isHashed(holder) || !isEmpty(holder)) {
+      return;
+    }
+    boolean isPublic = Actor.labelOfWrites() == null;
+    HeaderStamps.forget(holder, isPublic);
     Cell cell = Cells.find(holder);
-    if (cell != null
-        && isEmpty(holder)
-        && (cell.beganEmpty || Actor.labelOfWrites(Custody.peekZone()) == null)) {
+    if (cell != null && (cell.beganEmpty || isPublic)) {
       cell.forgetContents();
     }
   }
 
   /** It calls no method of the object, which may be a test's spy. */
-  private static boolean isEmpty(Object holder) {
+  static boolean isEmpty(Object holder) {
     if (holder.getClass() == ArrayDeque.class) {
       return Memory.LINKED.number(holder, HEAD) == Memory.LINKED.number(holder, TAIL);
     }

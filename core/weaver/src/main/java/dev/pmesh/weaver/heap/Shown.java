@@ -20,6 +20,9 @@ final class Shown {
     if (backing.isContainer() || holder.getClass().isArray()) {
       Object contents = backing.innermost(holder);
       if (JdkWeaver.kindsOf(contents.getClass()) != 0) {
+        if (HeaderStamps.show(contents)) {
+          return;
+        }
         Cells.of(contents).shownAt = site;
         DIRECT.set(null); // A call that threw has left it.
       }
@@ -49,6 +52,10 @@ final class Shown {
   }
 
   private static @Nullable Site shownAt(Object container) {
+    long mark = Memory.LINKED.mark(container);
+    if (mark != 0) {
+      return HeaderStamps.isShown(mark) ? HeaderStamps.MAKER : null;
+    }
     Cell cell = Cells.find(container);
     return cell == null || cell.shownAt == null || cell == DIRECT.get() ? null : cell.shownAt;
   }

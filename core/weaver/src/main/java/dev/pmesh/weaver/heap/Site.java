@@ -18,6 +18,9 @@ class Site {
   /** The hash code of the name of the field that is written, or {@link #WHOLE}. */
   final int part;
 
+  /** Less than zero if woven code does not know it. */
+  int number = -1;
+
   private final Position position;
   private final String place;
   private final String placeClass;
@@ -31,7 +34,9 @@ class Site {
   record Position(String className, String method, int line) {
     @Override
     public String toString() {
-      return className.replace('/', '.') + "." + method + (line == 0 ? "" : ":" + line);
+      return className.replace('/', '.')
+          + (method.isEmpty() ? "" : "." + method)
+          + (line == 0 ? "" : ":" + line);
     }
   }
 
@@ -74,10 +79,15 @@ class Site {
     return all[number];
   }
 
+  static synchronized int count() {
+    return count;
+  }
+
   /** Gives the site its number. */
   static synchronized int register(Site site) {
     Site[] sites = count < all.length ? all : Arrays.copyOf(all, count * 2);
     sites[count] = site;
+    site.number = count;
     all = sites;
     return count++;
   }

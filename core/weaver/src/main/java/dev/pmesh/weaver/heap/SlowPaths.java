@@ -16,7 +16,15 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract void onWriteField(Object holder, @Nullable Object value, int site);
 
-  protected abstract void onReadShadow(Object stamps, int name);
+  protected abstract void onReadShadow(Object holder, Shadow shadow, int name);
+
+  protected abstract @Nullable Permit onNoPermit();
+
+  protected abstract void onBirth(Object holder);
+
+  protected abstract void onAdopt(Object result, boolean withGroups);
+
+  protected abstract @Nullable MethodHandle onLinkField(MethodType shape, String field);
 
   protected abstract void onSerialise(Object value);
 

@@ -1,7 +1,5 @@
 package dev.pmesh.weaver.heap;
 
-import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.caches.CacheAccess;
 import java.util.Objects;
@@ -16,6 +14,10 @@ final class Stamps {
   }
 
   static @Nullable Stamp ofKey(Object map, @Nullable Object key) {
+    long mark = Memory.LINKED.mark(map);
+    if (mark != 0) {
+      return ofOneKey(HeaderStamps.of(mark));
+    }
     Cell cell = Cells.find(map);
     return cell == null ? null : ofOneKey(read(cell, Objects.hashCode(key)));
   }
@@ -30,11 +32,14 @@ final class Stamps {
   }
 
   private static Label ownLabel() {
-    return Objects.requireNonNullElse(Actor.labelOfWrites(Custody.peekZone()), Label.PUBLIC);
+    return Objects.requireNonNullElse(Actor.labelOfWrites(), Label.PUBLIC);
   }
 
   /** As {@link #ofKey}, for a call that began in this round, and that no visit protects. */
   static @Nullable Stamp ofKeySince(Object map, @Nullable Object key, Churn.@Nullable Round round) {
+    if (Memory.LINKED.mark(map) != 0) {
+      return ofKey(map, key);
+    }
     Cell cell = Cells.find(map);
     if (cell == null) {
       return null;
@@ -50,7 +55,7 @@ final class Stamps {
     for (Stamp each = written; each != null; each = each.next()) {
       Label single = CacheAccess.ofOneKey(each.label());
       // A request may use a map of its own to make an aggregate.
-      if (!single.equals(each.label()) && each.request() != Actor.request(Custody.peekZone())) {
+      if (!single.equals(each.label()) && each.request() != Actor.request()) {
         all = new Stamp(each.site(), single, each.request(), all);
       }
     }
@@ -67,21 +72,52 @@ final class Stamps {
 
   /** All those of an array, or of a container's contents. */
   static @Nullable Stamp inTheTable(Object holder) {
+    long mark = Memory.LINKED.mark(holder);
+    if (mark != 0) {
+      return HeaderStamps.of(mark);
+    }
     Cell cell = Cells.find(holder);
     return cell == null ? null : cell.ofAll();
   }
 
+  /**
+   * Raises this thread by {@link #inTheTable}, as {@link Actor#take} or {@link Actor#pass} does.
+   */
+  static void read(Object holder, boolean forWovenCode) {
+    if (Memory.LINKED.needsNoRead(holder)) {
+      return;
+    }
+    long mark = Memory.LINKED.mark(holder);
+    if (mark != 0) {
+      HeaderStamps.read(mark, forWovenCode);
+    } else {
+      Cell cell = Cells.find(holder);
+      Actor.raise(cell == null ? null : cell.ofAll(), forWovenCode);
+      if (cell != null && holder.getClass().isArray()) {
+        HeaderStamps.admit(cell, holder);
+      }
+    }
+  }
+
+  /** The same for one key of a map. */
+  static void readKey(Object map, @Nullable Object key, boolean forWovenCode) {
+    Actor.raise(ofKey(map, key), forWovenCode);
+    long mark = Memory.LINKED.mark(map);
+    if (mark != 0) {
+      HeaderStamps.read(mark, forWovenCode);
+    }
+  }
+
   static void writeField(Object holder, FieldSite site) {
-    Zone zone = Custody.peekZone();
-    Label label = Actor.labelOfWrites(zone);
+    Label label = Actor.labelOfWrites();
     if (label == null) {
       return;
     }
     long shadow = site.shadowIn(holder);
     if (shadow == Shadows.NONE) {
-      Cells.of(holder).write(site, label, Actor.request(zone));
-    } else {
-      Shadows.write(holder, shadow, site, label, Actor.request(zone));
+      Cells.of(holder).write(site, label, Actor.request());
+    } else if (site.isConstruction() || !Memory.LINKED.clearance().writeOwn(holder, shadow, site)) {
+      Shadows.write(holder, shadow, site, label, Actor.request());
     }
   }
 
@@ -98,10 +134,9 @@ final class Stamps {
   }
 
   static void writeKey(Object map, @Nullable Object key, Site site, Churn.@Nullable Visit visit) {
-    Zone zone = Custody.peekZone();
-    Label label = Actor.labelOfWrites(zone);
-    if (label != null) {
-      Cells.of(map).writeKey(Objects.hashCode(key), site, label, Actor.request(zone), visit);
+    Label label = Actor.labelOfWrites();
+    if (label != null && !HeaderStamps.write(map, site)) {
+      Cells.of(map).writeKey(Objects.hashCode(key), site, label, Actor.request(), visit);
     }
   }
 
@@ -114,10 +149,9 @@ final class Stamps {
   }
 
   static void write(Object holder, Site site) {
-    Zone zone = Custody.peekZone();
-    Label label = Actor.labelOfWrites(zone);
-    if (label != null) {
-      Cells.of(holder).write(site, label, Actor.request(zone));
+    Label label = Actor.labelOfWrites();
+    if (label != null && !HeaderStamps.write(holder, site)) {
+      Cells.of(holder).write(site, label, Actor.request());
     }
   }
 }

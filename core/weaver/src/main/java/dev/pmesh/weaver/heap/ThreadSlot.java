@@ -106,6 +106,7 @@ final class ThreadSlot {
     @Override
     public void after(Object local, @Nullable Object first, @Nullable Object value) {
       if (value != null) {
+        HeaderStamps.share(value);
         write(local, value, Custody.reads() == readsBefore ? null : Actor.stamp(call), false);
       }
     }

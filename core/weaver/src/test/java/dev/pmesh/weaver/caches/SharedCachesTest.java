@@ -309,7 +309,7 @@ class SharedCachesTest extends MeshFixture {
   }
 
   @Test
-  void labelsStayRightWhileManyKeysPassThroughAndInACacheTooLargeToTrack() throws Exception {
+  void labelsStayRightWhileManyKeysPassThroughAndInALargeCache() throws Exception {
     for (int size : List.of(100, 200_000)) {
       Cache<Object, Boolean> cache =
           Caffeine.newBuilder().executor(Runnable::run).maximumSize(size).build();
@@ -320,11 +320,7 @@ class SharedCachesTest extends MeshFixture {
       request(() -> cache.put("ann", !readReligion().isEmpty()));
       assertRaises(() -> assertThat(cache.getIfPresent("ann")).isTrue());
       request(() -> cache.put("weather", true));
-      if (size == 100) {
-        assertDoesNotRaise(() -> assertThat(cache.getIfPresent("weather")).isTrue());
-      } else {
-        assertRaises(() -> cache.getIfPresent("weather"));
-      }
+      assertDoesNotRaise(() -> assertThat(cache.getIfPresent("weather")).isTrue());
     }
   }
 

@@ -87,7 +87,7 @@ class ChurnTest extends PlacesFixture {
   void eachWayToComeAndGo() throws Exception {
     for (Map<Object, String> map : maps()) {
       repeat(
-          Cell.MAX_KEYS + FEW,
+          Cell.SPARE_KEYS + FEW,
           id -> {
             switch (id % 4) {
               case 0 -> map.put(id, "running");

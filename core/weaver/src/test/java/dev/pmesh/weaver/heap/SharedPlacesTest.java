@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Hashtable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -257,12 +258,32 @@ class SharedPlacesTest extends PlacesFixture {
   }
 
   @Test
-  void aMapWithTooManyLabelledKeysHasOneLabel() throws Exception {
-    Map<Integer, String> map = new HashMap<>();
-    request(() -> IntStream.range(0, Cell.MAX_KEYS).forEach(key -> map.put(key, readReligion())));
-    assertDoesNotRaise(() -> assertThat(map.get(-1)).isNull());
-    request(() -> map.put(Cell.MAX_KEYS, readReligion()));
-    for (int key : new int[] {-1, 0, Cell.MAX_KEYS}) {
+  void eachKeyOfALargeMapHasItsOwnLabel() throws Exception {
+    int size = 3 * Cell.SPARE_KEYS;
+    for (Map<Integer, String> map :
+        List.<Map<Integer, String>>of(new HashMap<>(), new ConcurrentHashMap<>())) {
+      request(() -> IntStream.range(0, size).forEach(key -> map.put(key, readReligion())));
+      request(() -> map.put(size, "tea"));
+      assertDoesNotRaise(() -> assertThat(map.get(-1)).isNull());
+      assertDoesNotRaise(() -> assertThat(map.get(size)).isEqualTo("tea"));
+      assertRaises(() -> assertThat(map.get(0)).isEqualTo("a faith"));
+      assertRaises(() -> assertThat(map.get(size - 1)).isEqualTo("a faith"));
+    }
+  }
+
+  @Test
+  @SuppressWarnings("JdkObsolete") // It forgets no key's stamp.
+  void aMapThatTooManyLabelledKeysHaveLeftHasOneLabel() throws Exception {
+    Map<Integer, String> map = new Hashtable<>();
+    request(
+        () ->
+            IntStream.range(0, Cell.SPARE_KEYS + 100)
+                .forEach(
+                    key -> {
+                      map.put(key, readReligion());
+                      map.remove(key - 1);
+                    }));
+    for (int key : new int[] {-2, 0, Cell.SPARE_KEYS + 99}) {
       assertRaises(() -> String.valueOf(map.get(key)));
     }
   }

@@ -27,6 +27,7 @@ import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodNode;
 import org.springframework.util.SerializationUtils;
 
 /** Which writes need no entry in the weak table, each of which the collector would have to copy. */
@@ -81,8 +82,12 @@ class WeakTableTest extends PlacesFixture {
   void whatOnlyItsMakerHasNeedsNoBarrier() throws Exception {
     ClassLoader loader = Scribe.class.getClassLoader();
     byte[] file = Code.fileOf(Type.getInternalName(Scribe.class), loader);
-    assertThat(new String(ClassWeaver.weave(file, loader, null), ISO_8859_1))
-        .doesNotContain(Linkage.HOOKS);
+    MethodNode checksum =
+        Code.parse(ClassWeaver.weave(file, loader, null), 0).methods.stream()
+            .filter(method -> method.name.equals("checksum"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(VariableWeaver.calls(checksum, call -> call.owner.equals(Linkage.HOOKS))).isFalse();
   }
 
   private static byte[] encode(String text) {

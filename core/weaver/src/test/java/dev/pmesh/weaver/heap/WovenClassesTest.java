@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.ClassPath;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.weaver.MeshFixture;
+import java.lang.reflect.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -53,9 +54,11 @@ class WovenClassesTest extends MeshFixture {
     return Stream.of(
             type.interfaces.stream(),
             type.fields.stream()
-                .filter(field -> !field.name.equals(Linkage.NAME))
+                .filter(field -> !field.name.startsWith(Linkage.NAME))
                 .map(field -> field.access + field.name + field.desc),
-            type.methods.stream().map(method -> method.access + method.name + method.desc))
+            type.methods.stream()
+                .filter(method -> !method.name.startsWith(Linkage.NAME))
+                .map(method -> method.access + method.name + method.desc))
         .flatMap(some -> some)
         .toList();
   }
@@ -69,7 +72,11 @@ class WovenClassesTest extends MeshFixture {
       if (LIBRARIES.stream().anyMatch(info.getName()::startsWith)) {
         byte[] file = info.asByteSource().read();
         assertThat(members(ClassWeaver.weave(file, loader, null))).isEqualTo(members(file));
-        Class.forName(info.getName(), true, loader);
+        Class<?> type = Class.forName(info.getName(), true, loader);
+        assertThat(
+                Stream.<Member>concat(
+                    Stream.of(type.getDeclaredFields()), Stream.of(type.getDeclaredMethods())))
+            .noneMatch(member -> member.getName().startsWith(Linkage.NAME));
         woven++;
       }
     }

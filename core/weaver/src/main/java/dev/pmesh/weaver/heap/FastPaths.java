@@ -1,0 +1,220 @@
+package dev.pmesh.weaver.heap;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tests that most barriers end at. Each says that the slow path would change nothing, and none
+ * calls it. It is copied with {@link Hooks}.
+ */
+public abstract class FastPaths extends Headers {
+  private static final long THREAD_ID = rawOffset(Thread.class, "tid");
+  private static final int SLOTS = 1 << 12;
+
+  /**
+   * By the low bits of a thread's id. {@code Thread} loads before any agent, and gains no field.
+   */
+  private static final Permit[] PERMITS = new Permit[SLOTS];
+
+  static {
+    Arrays.fill(PERMITS, new Permit());
+  }
+
+  protected FastPaths() {}
+
+  @Inline
+  protected static long threadId() {
+    return MEMORY.getLong(Thread.currentThread(), THREAD_ID);
+  }
+
+  /** It may be another thread's. */
+  @Inline
+  protected static Permit permitAt(long thread) {
+    return PERMITS[(int) thread & (SLOTS - 1)];
+  }
+
+  protected static void showPermit(long thread, Permit permit) {
+    PERMITS[(int) thread & (SLOTS - 1)] = permit;
+  }
+
+  @Inline
+  public static boolean isReadable(Object array) {
+    return isReadableHeader(header(array));
+  }
+
+  @Inline
+  public static boolean isReadableHeader(long header) {
+    return (header & HASH_AND_LOCK_BITS) == UNLOCKED || hasRead(numberIn(header));
+  }
+
+  /**
+   * If that {@linkplain #isReadableHeader is readable}, it changes before the array's stamp does.
+   */
+  @Inline
+  public static long headerOf(Object array) {
+    return header(array) & ~AGE;
+  }
+
+  /** A number that this thread has read, for a loop to keep at hand. */
+  @Inline
+  public static int ownNumber() {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return permit.reader == thread ? permit.ownNumber : BLANK;
+  }
+
+  @Inline
+  public static boolean isReadableRow(Object array, int ownNumber) {
+    long header = header(array);
+    return numberIn(header) == ownNumber || isReadableHeader(header);
+  }
+
+  @Inline
+  public static boolean hasIndex(@Nullable Object @Nullable [] array, int index) {
+    return array != null && index >= 0 && index < array.length;
+  }
+
+  @Inline
+  private static boolean hasRead(int number) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return (permit.reader == thread
+            && (number == permit.ownNumber
+                || number == permit.lastNumber
+                || number == permit.earlierNumber))
+        || number == BLANK;
+  }
+
+  /** As {@link #isReadable}, for what may be a map. */
+  @Inline
+  protected static boolean isReadableByKey(Object container) {
+    long header = header(container);
+    return (header & HASH_AND_LOCK_BITS) == UNLOCKED
+        || (hasRead(numberIn(header)) && !(permitAt(threadId()).hasACrowd && isOthers(header)));
+  }
+
+  private static boolean isOthers(long header) {
+    Permit permit = permitAt(threadId());
+    return numberIn(header) != BLANK && !isWithin(header, permit.stamped, permit.span);
+  }
+
+  @Inline
+  private static boolean isWithin(long header, long least, long span) {
+    return (header & ~SHOWN) - least + Long.MIN_VALUE < span + Long.MIN_VALUE;
+  }
+
+  @Inline
+  public static boolean isWritable(@Nullable Object array) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return array == null
+        || (permit.writer == thread
+            && (isWithin(header(array), permit.stamped, permit.span) || permit.blank));
+  }
+
+  /** As {@link #isWritable}, also for an array whose cell has this thread's stamp for the site. */
+  @Inline
+  public static boolean isWritableAt(@Nullable Object array, int site) {
+    return isWritable(array) || wasWritten(array, site);
+  }
+
+  @Inline
+  protected static boolean wasWritten(@Nullable Object array, int site) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    int slot = site & (Permit.WRITTEN - 1);
+    return permit.writer == thread
+        && permit.written[slot] == array
+        && permit.writtenAt[slot] == site;
+  }
+
+  /** As {@link #isWritable}. A map with a cell also notes the keys that public code adds. */
+  @Inline
+  protected static boolean isWritableByKey(Object container) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    long header = header(container);
+    return permit.writer == thread
+        && (isWithin(header, permit.stamped, permit.span)
+            || (permit.blank && (header & HASH_AND_LOCK_BITS) == UNLOCKED));
+  }
+
+  /** Gives this thread's label to an object of its request's that has none. */
+  @Inline
+  protected static boolean stampIfOwn(Object holder, long flags) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    long header = header(holder);
+    return permit.writer == thread
+        && !permit.exempts
+        && isWithin(header, permit.unstamped, permit.span)
+        && MEMORY.compareAndSetLong(
+            holder, 0, header, (header - permit.unstamped + permit.stamped) | flags);
+  }
+
+  /** False if the object has no cell, and no framework was shown it. */
+  @Inline
+  protected static boolean mayBeFollowed(Object container) {
+    long header = header(container);
+    return (header & HASH_AND_LOCK_BITS) != UNLOCKED
+        && (numberIn(header) < BLANK || (header & (SHOWN | SUMMARY)) != 0);
+  }
+
+  /** For any field of a woven object. */
+  @Inline
+  public static boolean isFieldReadable(@Nullable Shadow shadow) {
+    return shadow == null
+        || shadow.reader == Thread.currentThread()
+        || shadow.blank
+        || wasRead(shadow);
+  }
+
+  /** Load the list first. It is cleared only when the shadow has its fields' stamps. */
+  @Inline
+  public static boolean isUnlisted(int list, Shadow shadow, int name) {
+    return shadow.listed && (list & 1 << name) == 0;
+  }
+
+  /** For a shadow that {@link #isOwn}. */
+  @Inline
+  public static boolean isLiable(Shadow shadow, int site) {
+    boolean[] liable = shadow.liable;
+    return liable == null || (site < liable.length && liable[site]);
+  }
+
+  @Inline
+  private static boolean wasRead(Shadow shadow) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return permit.reader == thread && permit.lastShadow == shadow;
+  }
+
+  @Inline
+  public static boolean isOwn(@Nullable Shadow shadow) {
+    return shadow != null && shadow.writer == Thread.currentThread();
+  }
+
+  @Inline
+  protected static boolean isBlank() {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return permit.writer == thread && permit.blank;
+  }
+
+  /** Marks an object that no other thread has yet. False if the slow path must see to it. */
+  @Inline
+  protected static boolean isBorn(Object holder) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    if (permit.writer != thread) {
+      return false;
+    }
+    long next = permit.next;
+    if (next < permit.span) {
+      permit.next = next + (1L << HASH_AT);
+      markNew(holder, permit.unstamped + next);
+      return true;
+    }
+    return !permit.marks;
+  }
+}
