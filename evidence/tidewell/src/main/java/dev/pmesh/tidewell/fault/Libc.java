@@ -4,6 +4,7 @@ import com.sun.jna.LastErrorException;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLong;
+import com.sun.jna.Pointer;
 
 /** The few calls to Linux that faults need and Java lacks. */
 public interface Libc extends Library {
@@ -18,9 +19,11 @@ public interface Libc extends Library {
 
   int ioctl(int descriptor, NativeLong request, Object... arguments) throws LastErrorException;
 
-  NativeLong read(int descriptor, byte[] buffer, NativeLong length);
+  NativeLong read(int descriptor, Pointer buffer, NativeLong length);
 
   NativeLong write(int descriptor, byte[] buffer, NativeLong length);
 
   int close(int descriptor);
+
+  int kill(int process, int signal);
 }

@@ -20,7 +20,7 @@ public final class Namespaces {
    */
   public static List<String> wrapper(Workload workload, boolean loopback) {
     List<String> wanted = new ArrayList<>();
-    if (loopback && has(workload, Network.OPS)) {
+    if (loopback && (workload.roundTripMillis() > 0 || has(workload, Network.OPS))) {
       wanted.add("--net");
     }
     if (has(workload, Disks.OPS)) {

@@ -28,6 +28,8 @@ final class Network {
   private static final String ARRIVING = "type filter hook input priority 0";
 
   private static final String LEAVING = "type route hook output priority 10";
+  private static final String LEAVING_FIRST = "type route hook output priority 5";
+
   private static final String MARKING =
       """
       table inet marks {
@@ -92,6 +94,17 @@ final class Network {
       delay.run();
       losing.run();
     };
+  }
+
+  /** Delays all packets between two processes. A later rule of {@link #slow} overrides it. */
+  Undo slowAll(double delayMillis) {
+    // A keeper and its server, or a broker and its controller, would share a machine.
+    String own =
+        spots.stream()
+            .flatMap(spot -> spot.ports().stream().map(port -> group(spot) + " . " + port))
+            .collect(Collectors.joining(", "));
+    String others = "meta l4proto tcp ct mark . ct original proto-dst != { " + own + " } ";
+    return rules(LEAVING_FIRST, List.of(others), "meta mark set " + lineFor(delayMillis));
   }
 
   /** The mark that sends a packet through a delay of this length. */

@@ -75,6 +75,12 @@ public final class Node {
     }
   }
 
+  synchronized void unlessPaused(Runnable action) {
+    if (pauses == 0) {
+      action.run();
+    }
+  }
+
   /** Returns when it takes connections, or when another fault has taken it down again. */
   public void awaitListening() {
     child.await(

@@ -41,6 +41,7 @@ record Strike(
         node.pause();
         yield node::resume;
       }
+      case STARVE -> Starving.start(node, fault.by());
       case ROLLING_RESTART -> {
         node.stop();
         node.revive();

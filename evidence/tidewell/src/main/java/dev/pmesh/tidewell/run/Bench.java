@@ -67,7 +67,7 @@ public final class Bench {
     Thread onExit = new Thread(bench::cleanUp);
     Runtime.getRuntime().addShutdownHook(onExit);
     try {
-      Files.copy(file, new RunFolder(dir).workloadFile());
+      Json.write(new RunFolder(dir).workloadFile(), WorkloadFile.whole(file));
       Json.write(dir.resolve(Job.FILE), job);
       boolean loopback = site.shape() == null || site.shape().hosts().equals(Shape.LOOPBACK);
       return bench.supervise(Namespaces.wrapper(workload, loopback));

@@ -98,6 +98,7 @@ final class Machine {
       var instances = processes.byKind(generator).getOrDefault("services", List.of());
       Pinning.start(Stream.concat(instances.stream(), Stream.of(generator)).toList());
     }
+    rig.addRoundTrip().ifPresent(problems::add);
     long start = start();
     Faults faults =
         new Faults(workload, layout, processes.nodes(), rig, cluster, mode::leader, this::say);

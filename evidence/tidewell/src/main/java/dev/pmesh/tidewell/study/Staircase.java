@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Preconditions;
 import dev.pmesh.tidewell.plan.Json;
+import dev.pmesh.tidewell.workload.WorkloadFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ public record Staircase(double first, double last, int steps) {
 
   /** Copies a valid workload file, with these steps as its rate and windows. The rest stays. */
   public void write(Path workload, Path copy) {
-    ObjectNode json = Json.read(workload, ObjectNode.class);
+    ObjectNode json = WorkloadFile.whole(workload);
     double duration = json.get("duration_s").asDouble();
     ArrayNode curve = json.putArray("rate");
     ObjectNode windows = json.putObject("windows");

@@ -8,6 +8,7 @@ import dev.pmesh.tidewell.plan.Json;
 import dev.pmesh.tidewell.traffic.Arrivals;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.Workload.Span;
+import dev.pmesh.tidewell.workload.WorkloadFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -99,7 +100,7 @@ public final class Turns {
 
   /** Copies the workload's file, with the turns' times. Its faults are left out. */
   public void write(Path file, int side, Path copy) {
-    ObjectNode json = Json.read(file, ObjectNode.class);
+    ObjectNode json = WorkloadFile.whole(file);
     json.put("duration_s", end() - delay(side));
     writeRate(json.putArray("rate"));
     writeWindows(json.putObject("windows"));

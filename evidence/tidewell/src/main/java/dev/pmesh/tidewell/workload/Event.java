@@ -45,7 +45,8 @@ public sealed interface Event {
    * @param subject the service or consumer that the role names, {@code *}, or empty
    * @param count how many it hits, or 0 if {@code share} says so
    * @param fromDump whether a restore loads a dump into the running database
-   * @param by how far offsets are rewound or the clock steps, in seconds
+   * @param by how far offsets are rewound or the clock steps, in seconds, or the share of time that
+   *     is withheld
    */
   record Fault(
       double at,
@@ -68,6 +69,7 @@ public sealed interface Event {
     public enum Op {
       KILL,
       PAUSE,
+      STARVE,
       PARTITION,
       ROLLING_RESTART,
       WIPE,

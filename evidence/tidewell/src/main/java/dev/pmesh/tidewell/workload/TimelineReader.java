@@ -125,6 +125,7 @@ final class TimelineReader {
           case REWIND -> time.applyAsDouble(by);
           // The size of a step is not a time in the run, so it is not squeezed.
           case CLOCK_STEP -> by.number(-1e9, 1e9);
+          case STARVE -> entry.get("by").number(0.01, 0.99);
           default -> 0;
         },
         op == Fault.Op.SLOW_DISK ? entry.get("fsync_ms").number(0, 60_000) : 0,

@@ -8,12 +8,14 @@ import java.util.Map;
  * A checked and scaled workload file. Services, tables, topics and sinks have distinct names, and
  * all times are seconds from the start of the run.
  *
+ * @param roundTripMillis what every round trip between two processes takes longer, on one machine
  * @param steps every step of the file, at the index of its id
  */
 public record Workload(
     String name,
     long seed,
     double duration,
+    double roundTripMillis,
     List<RatePoint> rate,
     Map<String, Span> windows,
     Members members,

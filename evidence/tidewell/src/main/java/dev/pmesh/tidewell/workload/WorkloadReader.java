@@ -71,6 +71,7 @@ final class WorkloadReader {
         file.get("name").present() ? file.get("name").text() : "unnamed",
         (long) file.get("seed").number(-9e18, 9e18, 0),
         duration,
+        file.get("round_trip_ms").number(0, 1000, 0),
         rate(file.get("rate")),
         windows,
         members,

@@ -11,6 +11,7 @@ import dev.pmesh.tidewell.workload.WorkloadFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LayoutTest {
@@ -47,7 +48,20 @@ class LayoutTest {
         .filter(spot -> spot.kind() == Spot.Kind.SERVICES)
         .forEach(spot -> assertThat(layout.plan().addresses(spot.service())).hasSize(3));
     assertThat(layout.plan().shards()).hasSize(2).allMatch(replicas -> replicas.size() == 3);
-    assertThat(tiny.timeline(Fault.class)).extracting(Fault::op).contains(Fault.Op.values());
+    assertThat(
+            Stream.of(tiny, Workloads.read("studies/starved"))
+                .flatMap(w -> w.timeline(Fault.class).stream()))
+        .extracting(Fault::op)
+        .contains(Fault.Op.values());
+  }
+
+  @Test
+  void aStarvedStoreGetsItsThreeCopies() {
+    Layout layout =
+        new Layout(Workloads.read("studies/starved"), Workloads.options(10, false), Site.HERE);
+
+    assertThat(layout.plan().shards()).hasSize(2).allMatch(replicas -> replicas.size() == 3);
+    assertThat(layout.victims().get(0)).hasSize(3).allMatch(s -> s.kind() == Spot.Kind.DATABASES);
   }
 
   @Test

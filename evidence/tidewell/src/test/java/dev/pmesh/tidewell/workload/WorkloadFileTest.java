@@ -3,6 +3,7 @@ package dev.pmesh.tidewell.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import dev.pmesh.tidewell.Workloads;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,6 +57,32 @@ class WorkloadFileTest {
         .containsExactly("matcher_table", "tastes");
   }
 
+  @Test
+  void aFileChangesWhatItNamesOfItsBaseAndKeepsTheRest() throws IOException {
+    Files.copy(Workloads.file("demo"), dir.resolve("demo.json"));
+    Path file =
+        Files.writeString(
+            Files.createDirectory(dir.resolve("more")).resolve("w.json"),
+            """
+        {"base": "../demo.json", "services": {"matcher": {"instances": 4}}, "windows": {"faults": null}, "timeline": []}
+        """);
+
+    Workload workload = WorkloadFile.read(file, Shaping.NONE);
+
+    assertThat(workload.services())
+        .hasSize(5)
+        .containsValue(new Workload.Service("matcher", "matchmaking", 4, 100));
+    assertThat(workload.windows()).containsOnlyKeys("steady");
+    assertThat(workload.timeline()).isEmpty();
+  }
+
+  @Test
+  void everyStudyIsAValidWorkload() throws IOException {
+    assertThat(MoreFiles.listFiles(Workloads.file("demo").resolveSibling("studies")))
+        .isNotEmpty()
+        .allSatisfy(file -> assertThat(WorkloadFile.read(file, Shaping.NONE).flows()).isNotEmpty());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -70,6 +97,9 @@ class WorkloadFileTest {
           "seed": 11              | "seed": 1, "seed": 2   | :5: not valid JSON: Duplicate field 'seed'
           "role": "policy_leader" | "role": "service:nope" | unknown service 'nope'
           "adds"                  | "ads"                  | a bad policy must name an unknown category or purpose
+          "seed": 11              | "base": "w.json"       | base: over 4 files lie under each other
+          "seed": 11              | "base": "gone.json"    | gone.json: no such file
+          "op": "kill"            | "op": "starve"         | .by: is missing
           "tastes": {             | "ta\\"stes": {         | is not a name
           """)
   void aMistakeIsNamedWithItsPlace(String right, String wrong, String message) throws IOException {
