@@ -20,15 +20,18 @@ final class OffsetTally {
     tally.entries++;
   }
 
+  /** A large fleet has hundreds of millions of offsets, so partitions are merged on all cores. */
   void addAll(Map<String, Map<Integer, Offsets>> other) {
+    Map<Partition, Offsets> additions = new HashMap<>();
     other.forEach(
         (name, partitions) ->
-            partitions.forEach(
-                (partition, offsets) -> {
-                  Partition tally = partition(name, partition);
-                  tally.offsets.or(offsets.bitmap());
-                  tally.entries += offsets.entries();
-                }));
+            partitions.forEach((id, offsets) -> additions.put(partition(name, id), offsets)));
+    additions.entrySet().parallelStream()
+        .forEach(
+            addition -> {
+              addition.getKey().offsets.or(addition.getValue().bitmap());
+              addition.getKey().entries += addition.getValue().entries();
+            });
   }
 
   Map<String, Map<Integer, Offsets>> result() {

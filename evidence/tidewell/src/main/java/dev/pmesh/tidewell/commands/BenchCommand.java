@@ -7,7 +7,9 @@ import dev.pmesh.tidewell.report.Result;
 import dev.pmesh.tidewell.report.Share;
 import dev.pmesh.tidewell.run.Bench;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,9 +29,16 @@ public final class BenchCommand implements Subcommand {
 
   @Mixin private SiteOptions where;
 
+  @Option(
+      names = "--rows",
+      paramLabel = "FILE",
+      description =
+          "The rows to load, from bench-rows. Else each shard replays the whole schedule.")
+  private @Nullable Path rows;
+
   @Override
   public Integer call() throws IOException {
-    Site site = where.site(output);
+    Site site = where.site(output, rows);
     RunOptions options = workload.options(!noFaults).as(side.side());
     Share mine = Bench.run(workload.file, options, site, where.dir, output::progress);
     where.save(mine);

@@ -53,7 +53,7 @@ final class SiteOptions {
       description = "Write this machine's share, for bench-merge.")
   private @Nullable Path share;
 
-  Site site(ResultOutput output) {
+  Site site(ResultOutput output, @Nullable Path rows) {
     Shape shape = topology == null ? null : Shape.read(topology);
     if (share != null) {
       output.writable(share);
@@ -61,7 +61,13 @@ final class SiteOptions {
       throw new IllegalArgumentException("a run on several machines needs --share");
     }
     String shared = authority == null ? null : authority.toAbsolutePath().toString();
-    return new Site(shape, host, shared, startAt, linger);
+    return new Site(
+        shape,
+        host,
+        shared,
+        startAt,
+        linger,
+        rows == null ? null : rows.toAbsolutePath().toString());
   }
 
   /** Writes this machine's share, if that was asked for. */

@@ -78,7 +78,7 @@ public final class TurnsCommand implements Subcommand {
     if (paceMillis > 0) {
       System.setProperty(Pace.FIXED, Integer.toString(paceMillis));
     }
-    Site site = where.site(output);
+    Site site = where.site(output, null);
     RunOptions options = workload.options(false);
     double seconds = options.shaping().seconds();
     Side second = baseline ? Side.BASELINE : Side.GUARDED;

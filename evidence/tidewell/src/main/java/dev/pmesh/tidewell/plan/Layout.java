@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places every process of a run and draws the victims of its faults. The baseline gets the places
@@ -37,8 +38,13 @@ public final class Layout {
   private final Plan plan;
 
   public Layout(Workload workload, RunOptions options, Site site) {
+    this(workload, options, site.shape(), site.host());
+  }
+
+  /** With no shape, it takes one on loopback that fits the workload. */
+  public Layout(Workload workload, RunOptions options, @Nullable Shape given, int host) {
     this.workload = workload;
-    this.shape = site.shape() == null ? fitting(workload) : checked(site.shape());
+    this.shape = given == null ? fitting(workload) : checked(given);
     if (options.peer() && shape.queues() == 0) {
       throw new WorkloadException(
           "the peer writes its blocks to Kafka, so give it a topic or a topology with a queue");
@@ -67,7 +73,7 @@ public final class Layout {
     this.plan =
         new Plan(
             options,
-            site.host(),
+            host,
             shape.hosts().size(),
             RunClock.now(),
             instances,

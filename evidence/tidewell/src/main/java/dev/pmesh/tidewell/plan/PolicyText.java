@@ -15,9 +15,6 @@ public final class PolicyText {
   /** The members' devices: a caller without an enforcer, whose replies end at a sink. */
   public static final String MEMBERS = "tidewell.members";
 
-  /** The service that labels the rows loaded before a run. */
-  public static final String INSPECTOR = "tidewell.inspector";
-
   /** The service that the query engine's nodes are. */
   public static final String ENGINE = "tidewell.query";
 
@@ -82,7 +79,7 @@ public final class PolicyText {
     purpose(to, MEMBERS, "sink", REPLY);
     to.withObjectProperty(MEMBERS).put("stateless", true);
     sources.putArray(MEMBERS);
-    carrier(to, INSPECTOR, "service");
+
     carrier(to, ENGINE, "service");
     workload.services().forEach((name, s) -> destination(to, name, "service", s.purpose()));
     workload.topics().forEach((name, t) -> destination(to, name, "topic", t.purpose()));

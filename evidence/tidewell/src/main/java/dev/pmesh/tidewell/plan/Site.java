@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param authority the folder of the certificate authority that the machines share
  * @param startAt the run's second 0, in seconds since 1970, or 0 for as soon as all is ready
  * @param linger seconds that nodes stay up after the drain, so that other machines can judge
+ * @param rows the file that {@code bench-rows} made for this run, if any
  */
 public record Site(
-    @Nullable Shape shape, int host, @Nullable String authority, long startAt, double linger) {
+    @Nullable Shape shape,
+    int host,
+    @Nullable String authority,
+    long startAt,
+    double linger,
+    @Nullable String rows) {
   /** This machine alone. */
   public static final Site HERE = new Site(null, 0, null, 0, 0);
 
@@ -28,6 +34,11 @@ public record Site(
     if (hosts > 1 && (startAt <= 0 || authority == null)) {
       throw new WorkloadException("a run on several machines needs --start-at and --authority");
     }
+  }
+
+  public Site(
+      @Nullable Shape shape, int host, @Nullable String authority, long startAt, double linger) {
+    this(shape, host, authority, startAt, linger, null);
   }
 
   /** Whether this is the run's only machine. */
@@ -52,6 +63,6 @@ public record Site(
             shape.leaseMs(),
             shape.reserveMs(),
             shape.firstPort() + others * PORTS_A_CLUSTER);
-    return new Site(moved, host, authority, startAt, linger);
+    return new Site(moved, host, authority, startAt, linger, rows);
   }
 }

@@ -10,10 +10,12 @@ import dev.pmesh.local.Launch;
 import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.tidewell.fault.Namespaces;
 import dev.pmesh.tidewell.plan.Json;
+import dev.pmesh.tidewell.plan.Layout;
 import dev.pmesh.tidewell.plan.RunFolder;
 import dev.pmesh.tidewell.plan.RunOptions;
 import dev.pmesh.tidewell.plan.Site;
 import dev.pmesh.tidewell.report.Share;
+import dev.pmesh.tidewell.store.RowsFile;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.WorkloadException;
 import dev.pmesh.tidewell.workload.WorkloadFile;
@@ -59,6 +61,9 @@ public final class Bench {
       throws IOException {
     Site site = job.site();
     Workload workload = WorkloadFile.read(file, job.options().shaping());
+    if (site.rows() != null) {
+      RowsFile.check(Path.of(site.rows()), file, new Layout(workload, job.options(), site).plan());
+    }
     if (keep != null && !MoreFiles.listFiles(Files.createDirectories(keep)).isEmpty()) {
       throw new WorkloadException(keep + " is not empty");
     }

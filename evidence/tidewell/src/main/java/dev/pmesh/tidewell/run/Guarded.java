@@ -6,20 +6,20 @@ import dev.pmesh.checker.History;
 import dev.pmesh.checker.HistoryWriter;
 import dev.pmesh.checker.Judge;
 import dev.pmesh.cluster.ClusterFolder;
-import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.enforcer.RefusedException;
-import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.tidewell.judge.Answer;
 import dev.pmesh.tidewell.judge.Verdicts;
-import dev.pmesh.tidewell.plan.Json;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.PolicyText;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.report.Summary;
+import dev.pmesh.tidewell.store.ShardLoader;
 import dev.pmesh.tidewell.workload.Event.Change;
 import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Rules;
@@ -34,18 +34,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A run on the mesh. The first machine plays the admin, and leaves the times of the answers in the
  * control plane's registry, because every machine needs them to judge its own history.
+ *
+ * <p>It starts no enforcer. That would attach the agent, and loading, judging and the delay of
+ * packets would all run under its barriers.
  */
 final class Guarded implements Mode {
   private static final Logger log = LoggerFactory.getLogger(Guarded.class);
-  private static final String ANSWERS = "tidewell/answers";
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final String ANSWERS = "answers";
+  static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private final Workload workload;
   private final Plan plan;
@@ -53,6 +55,7 @@ final class Guarded implements Mode {
   private final Path history;
   private final PolicyText text;
   private final AdminClient admin;
+  private final Notices notices;
   private final Consumer<String> progress;
 
   Guarded(
@@ -67,26 +70,36 @@ final class Guarded implements Mode {
     this.progress = progress;
     this.text = new PolicyText(workload);
     this.admin = new AdminClient(folder.credentials(Role.ADMIN), plan.control(), PATIENCE);
+    // The roots' disk may be busy with the very tables that are being loaded.
+    this.notices = new Notices(new RemoteRegistry(admin.patientRegistry()), plan.clock());
   }
 
   @Override
-  public Enforcer establish() {
+  public void establish() {
     if (plan.host() == 0) {
       admin.apply(text.of(workload.rules()));
     } else {
-      await("the first policy", () -> admin.history().stream().findAny());
+      notices.await("the first policy", PATIENCE, () -> admin.history().stream().findAny());
     }
-    return inspector();
+  }
+
+  @Override
+  public ShardLoader.Admin loader() {
+    return new ShardLoader.Admin(admin.policy(), notices.registry(), this::record);
+  }
+
+  private void record(AuditEvent event) {
+    List<Cell> cells = admin.cells();
+    try (AuditClient audit = new AuditClient(folder.credentials(Role.ADMIN), () -> cells)) {
+      audit.append(event).join();
+    }
   }
 
   @Override
   public List<Answer> changePolicy(long start) throws IOException {
     if (plan.host() != 0) {
       plan.clock().sleepUntil(start + RunClock.micros(workload.duration()));
-      try (Enforcer enforcer = inspector()) {
-        byte[] stored = await("the admin's answers", () -> enforcer.gate().registry().get(ANSWERS));
-        return List.of(Json.MAPPER.readValue(stored, Answer[].class));
-      }
+      return List.of(notices.read(ANSWERS, Answer[].class, PATIENCE));
     }
     if (workload.timeline(Fault.class).stream().anyMatch(Guarded::mayHitADatabase)) {
       new OnCall(plan, folder.credentials(Role.OPERATOR), admin, progress)
@@ -104,11 +117,7 @@ final class Guarded implements Mode {
     }
     awaitChoices.run();
     if (plan.hosts() > 1) {
-      byte[] stored = Json.MAPPER.writeValueAsBytes(answers);
-      try (Enforcer enforcer = inspector()) {
-        Registry registry = enforcer.gate().registry();
-        await("the registry", () -> Optional.of(registry.compareAndSet(ANSWERS, null, stored)));
-      }
+      notices.post(ANSWERS, answers);
     }
     return answers;
   }
@@ -168,26 +177,5 @@ final class Guarded implements Mode {
     try (AuditReader audit = new AuditReader(folder.credentials(Role.AUDITOR), () -> cells)) {
       return verdicts.ofGuarded(audit, folder.credentials(Role.OPERATOR));
     }
-  }
-
-  private Enforcer inspector() {
-    Identity identity = new Identity(Role.SERVICE, PolicyText.INSPECTOR);
-    return Enforcer.connect(folder.credentials(identity).dir(), plan.control());
-  }
-
-  private <T> T await(String what, Supplier<Optional<T>> poll) {
-    long limit = plan.clock().micros() + RunClock.micros((double) PATIENCE.toSeconds());
-    while (plan.clock().micros() < limit) {
-      try {
-        Optional<T> found = poll.get();
-        if (found.isPresent()) {
-          return found.get();
-        }
-      } catch (RefusedException e) {
-        log.info("Still waiting for {}: {}", what, e.getMessage());
-      }
-      plan.clock().sleep(2);
-    }
-    throw new IllegalStateException("gave up waiting for " + what);
   }
 }

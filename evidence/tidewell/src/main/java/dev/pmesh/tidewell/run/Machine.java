@@ -4,7 +4,6 @@ import dev.pmesh.checker.Findings;
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.Place;
-import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.local.Child;
 import dev.pmesh.policy.Policy;
@@ -157,16 +156,16 @@ final class Machine {
             ? "loading the tables"
             : "applying the policy and loading the tables");
     long rows = 0;
-    try (Enforcer inspector = mode.establish()) {
-      for (int queue : groupsLedHere(Place.Kind.BROKER)) {
-        queues.setUp(queue, Policy.EMPTY.next(new PolicyText(workload).of(workload.rules())));
-      }
-      for (int shard : groupsLedHere(Place.Kind.DATABASE)) {
-        var operator =
-            Postgres.dataSource(
-                plan.shards().get(shard), cluster.folder().credentials(Role.OPERATOR));
-        rows += new ShardLoader(workload, plan, shard, inspector).load(operator);
-      }
+    mode.establish();
+    for (int queue : groupsLedHere(Place.Kind.BROKER)) {
+      queues.setUp(queue, Policy.EMPTY.next(new PolicyText(workload).of(workload.rules())));
+    }
+    for (int shard : groupsLedHere(Place.Kind.DATABASE)) {
+      var operator =
+          Postgres.dataSource(
+              plan.shards().get(shard), cluster.folder().credentials(Role.OPERATOR));
+      Path known = site.rows() == null ? null : Path.of(site.rows());
+      rows += new ShardLoader(workload, plan, shard, mode.loader()).load(operator, known);
     }
     if (plan.hosts() > 1) {
       queues.awaitTopics();

@@ -1,11 +1,11 @@
 package dev.pmesh.tidewell.run;
 
 import dev.pmesh.checker.Findings;
-import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.judge.Answer;
 import dev.pmesh.tidewell.judge.Verdicts;
 import dev.pmesh.tidewell.plan.RunClock;
+import dev.pmesh.tidewell.store.ShardLoader;
 import dev.pmesh.tidewell.workload.Event.Change;
 import dev.pmesh.tidewell.workload.Workload;
 import java.io.IOException;
@@ -15,8 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A run's dealings with the control plane, or with its absence. */
 interface Mode {
-  /** Returns once the first policy is in force, with the enforcer that labels the loaded rows. */
-  @Nullable Enforcer establish();
+  /** Returns once there is a policy. */
+  default void establish() {}
+
+  /** Who labels the loaded rows. */
+  default ShardLoader.@Nullable Admin loader() {
+    return null;
+  }
 
   /** Returns when all of the timeline's changes have their answers. */
   List<Answer> changePolicy(long start) throws IOException;
@@ -27,10 +32,6 @@ interface Mode {
 
   /** With no mesh, each change counts from its time, and nothing fences it. */
   record WithoutMesh(Workload workload, boolean peer, Credentials operator) implements Mode {
-    @Override
-    public @Nullable Enforcer establish() {
-      return null;
-    }
 
     @Override
     public List<Answer> changePolicy(long start) {

@@ -23,13 +23,21 @@ import org.roaringbitmap.RoaringBitmap;
  * makes the cost of a start follow the length of the run, and not the number of members.
  */
 final class NeededRows implements Replay.Visitor {
+  /** In place of a shard's number. */
+  static final int ALL = -1;
+
+  /**
+   * A table on a shard. A member's row has one place, so such tables are listed for {@link #ALL}.
+   */
+  record Part(String table, int shard) {}
+
   private final Plan plan;
   private final int shard;
   private final Draws draws;
   private final Replay replay;
   private final Map<String, List<Flow.Consumer>> consumers;
   private final Map<Integer, List<Step>> decidedByOthers = new HashMap<>();
-  private final Map<String, RoaringBitmap> rows = new HashMap<>();
+  private final Map<Part, RoaringBitmap> rows = new HashMap<>();
   private final Deque<Flow.Consumer> reached = new ArrayDeque<>();
   private final BitSet seen = new BitSet();
 
@@ -49,8 +57,18 @@ final class NeededRows implements Replay.Visitor {
 
   /** For each table, the members whose rows are needed. */
   static Map<String, RoaringBitmap> of(Workload workload, Plan plan, int shard) {
+    Map<String, RoaringBitmap> rows = new HashMap<>();
+    replay(workload, plan, shard).forEach((part, members) -> rows.put(part.table, members));
+    return rows;
+  }
+
+  static Map<Part, RoaringBitmap> ofAll(Workload workload, Plan plan) {
+    return replay(workload, plan, ALL);
+  }
+
+  private static Map<Part, RoaringBitmap> replay(Workload workload, Plan plan, int shard) {
     Arrivals arrivals = plan.arrivals(workload);
-    Map<String, RoaringBitmap> all = new HashMap<>();
+    Map<Part, RoaringBitmap> all = new HashMap<>();
     IntStream.range(0, arrivals.generators())
         .parallel()
         .forEach(
@@ -91,8 +109,8 @@ final class NeededRows implements Replay.Visitor {
     } else if (step.op() == Step.Op.READ
         || (step.op() == Step.Op.WRITE && step.key() != Step.Key.NEW)) {
       for (int member : draws.members(step, cause, seed)) {
-        if (plan.shardOf(step.to(), member) == shard) {
-          table(step.to()).add(member);
+        if (shard == ALL || plan.shardOf(step.to(), member) == shard) {
+          table(step.to(), ALL).add(member);
         }
       }
     }
@@ -100,13 +118,15 @@ final class NeededRows implements Replay.Visitor {
 
   @Override
   public void join(Draws.Join join) {
-    if (plan.warehouseShardOf(join.seed()) == shard) {
+    int its = plan.warehouseShardOf(join.seed());
+    if (shard == ALL || its == shard) {
       join.tables()
-          .forEach(t -> table(t.name()).add((long) join.firstMember(), join.lastMember() + 1L));
+          .forEach(
+              t -> table(t.name(), its).add((long) join.firstMember(), join.lastMember() + 1L));
     }
   }
 
-  private RoaringBitmap table(String name) {
-    return rows.computeIfAbsent(name, unused -> new RoaringBitmap());
+  private RoaringBitmap table(String name, int on) {
+    return rows.computeIfAbsent(new Part(name, on), unused -> new RoaringBitmap());
   }
 }

@@ -4,15 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.enforcer.link.RemoteRegistry;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Loader;
 import dev.pmesh.jdbc.Roles;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.tidewell.peer.LabelColumn;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.PolicyText;
@@ -25,6 +24,7 @@ import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.Workload.Table;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -52,17 +53,20 @@ public final class ShardLoader {
   private final Workload workload;
   private final Plan plan;
   private final int shard;
-  private final @Nullable Enforcer enforcer;
+  private final @Nullable Admin admin;
   private final Population population;
   private final Truths truths;
   private final List<Table> tables = new ArrayList<>();
 
-  /** With no enforcer, the tables get no labels, or those of the peer. */
-  public ShardLoader(Workload workload, Plan plan, int shard, @Nullable Enforcer enforcer) {
+  /** What a load needs of the control plane. */
+  public record Admin(Policy policy, Registry registry, Consumer<AuditEvent> audit) {}
+
+  /** With no admin, the tables get no labels, or those of the peer. */
+  public ShardLoader(Workload workload, Plan plan, int shard, @Nullable Admin admin) {
     this.workload = workload;
     this.plan = plan;
     this.shard = shard;
-    this.enforcer = enforcer;
+    this.admin = admin;
     this.population = new Population(workload);
     this.truths = new Truths(workload.rules());
     tables.addAll(workload.tables().values());
@@ -71,16 +75,23 @@ public final class ShardLoader {
     }
   }
 
-  /** Returns the number of rows loaded. */
-  public long load(DataSource operator) throws SQLException, IOException {
-    Map<String, RoaringBitmap> needed = NeededRows.of(workload, plan, shard);
+  /**
+   * Returns the number of rows loaded.
+   *
+   * @param rowsFile a {@link RowsFile}, or null to replay the schedule here
+   */
+  public long load(DataSource operator, @Nullable Path rowsFile) throws SQLException, IOException {
+    Map<String, RoaringBitmap> needed =
+        rowsFile == null
+            ? NeededRows.of(workload, plan, shard)
+            : RowsFile.read(rowsFile, workload, plan, shard);
     LongAdder rows = new LongAdder();
     try (Connection connection = operator.getConnection();
         Statement sql = connection.createStatement()) {
       List<String> services = new ArrayList<>(workload.services().keySet());
       services.add(PolicyText.ENGINE);
       Roles.admit(connection, services);
-      if (enforcer != null) {
+      if (admin != null) {
         Enrolment.enrol(connection, "tidewell-" + shard);
       }
       if (plan.options().peer()) {
@@ -88,7 +99,7 @@ public final class ShardLoader {
       }
       int size = Ints.constrainToRange(tables.size() / CORES, 1, TABLES_A_TRANSACTION);
       inParallel(operator, Lists.partition(tables, size), this::create);
-      Loader loader = enforcer == null ? null : announce(connection, enforcer);
+      Loader loader = admin == null ? null : announce(connection, admin);
       if (loader == null) {
         Roles.grantAll(connection);
       }
@@ -113,16 +124,10 @@ public final class ShardLoader {
     }
   }
 
-  /** With an operator's patience for the roots, whose disk may be busy with these very tables. */
-  private Loader announce(Connection connection, Enforcer service) throws SQLException {
-    try (AdminClient roots = new AdminClient(service.credentials(), plan.control())) {
-      Policy policy = service.gate().policy();
-      var registry = new RemoteRegistry(roots.patientRegistry());
-      Loader loader =
-          new Loader(connection, registry, policy, service.service(), service.gate()::record);
-      loader.raise(highWater(policy));
-      return loader;
-    }
+  private Loader announce(Connection connection, Admin by) throws SQLException {
+    Loader loader = new Loader(connection, by.registry, by.policy, "tidewell", by.audit);
+    loader.raise(highWater(by.policy));
+    return loader;
   }
 
   /** Some of a table's rows. All its slices share the count. */
@@ -174,7 +179,7 @@ public final class ShardLoader {
     if (plan.options().peer()) {
       execute(connection, some.stream().map(LabelColumn::add).collect(Collectors.joining(";")));
     }
-    if (enforcer != null) {
+    if (admin != null) {
       Enrolment.add(connection, some.stream().map(Sql::name).toList());
     }
   }
@@ -199,7 +204,7 @@ public final class ShardLoader {
 
   private long copy(Connection connection, Table table, RoaringBitmap members)
       throws SQLException, IOException {
-    Policy policy = enforcer == null ? null : enforcer.gate().policy();
+    Policy policy = admin == null ? null : admin.policy;
     boolean peer = plan.options().peer();
     String label = peer ? ", " + LabelColumn.NAME : policy == null ? "" : ", " + StoredLabel.COLUMN;
     String columns = "(id, payload, truth" + label + ")";

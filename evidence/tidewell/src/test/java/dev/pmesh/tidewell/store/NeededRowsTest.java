@@ -1,8 +1,10 @@
 package dev.pmesh.tidewell.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.pmesh.cluster.Shape;
 import dev.pmesh.tidewell.Workloads;
 import dev.pmesh.tidewell.plan.Layout;
 import dev.pmesh.tidewell.plan.Plan;
@@ -11,9 +13,13 @@ import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Shaping;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.WorkloadFile;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 
 class NeededRowsTest {
   @Test
@@ -43,5 +49,30 @@ class NeededRowsTest {
                 assertThat(needed.get("tastes").contains(arrival.cause().actor())).isTrue();
               }
             });
+  }
+
+  @Test
+  void rowsThatWereFoundOnceAreThoseThatEachShardWouldFind(@TempDir Path dir) throws IOException {
+    Path file = Workloads.file("evening-peak");
+    Workload workload = WorkloadFile.read(file, Shaping.NONE);
+    List<String> hosts = IntStream.range(0, 60).mapToObj(i -> "host" + i).toList();
+    Shape shape = new Shape(hosts, 3, 1, 1, 20, false, 5000, 7000);
+    Plan plan = new Layout(workload, Workloads.options(100, false), shape, 0).plan();
+    Path rows = dir.resolve("rows.zip");
+
+    long all = RowsFile.write(rows, file, workload, plan);
+
+    for (int shard = 0; shard < shape.shards(); shard++) {
+      var own = RowsFile.read(rows, workload, plan, shard);
+      assertThat(own).isNotEmpty().isEqualTo(NeededRows.of(workload, plan, shard));
+      all -= own.values().stream().mapToLong(RoaringBitmap::getLongCardinality).sum();
+    }
+    assertThat(all).isZero();
+    RowsFile.check(rows, file, new Layout(workload, Workloads.options(100, true), shape, 9).plan());
+    Plan faster = new Layout(workload, Workloads.options(101, false), shape, 0).plan();
+    assertThatThrownBy(() -> RowsFile.check(rows, file, faster))
+        .hasMessageContaining("not for this run");
+    assertThatThrownBy(() -> RowsFile.check(file, file, plan))
+        .hasMessageContaining("cannot read rows");
   }
 }
