@@ -1,5 +1,6 @@
 package dev.pmesh.checker;
 
+import java.util.Set;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,16 +26,18 @@ public record Findings(
     Map<String, Map<Integer, Offsets>> acknowledged,
     Map<String, Map<Integer, Offsets>> consumed) {
   static final int MAX_EXAMPLES = 5;
+ private static final Set<Count> CHOICES = Set.of(Count.WITHDRAWALS, Count.GRANTS);
 
   /** The findings of all the histories together. It holds one part at a time. */
   public static Findings merge(Iterable<Findings> parts) {
-    Map<Count, Long> counts = Map.of();
+    Map<Count, Long> counts = new TreeMap<>();
     Map<String, Traffic> traffic = Map.of();
     Map<Count, List<String>> examples = Map.of();
     var acknowledged = new OffsetTally();
     var consumed = new OffsetTally();
     for (Findings part : parts) {
-      counts = merge(counts, part.counts, Long::sum);
+      // Every machine judges by all members' choices.
+      part.counts.forEach((what, more) -> counts.merge(what, more, CHOICES.contains(what) ? Long::max : Long::sum));
       traffic = merge(traffic, part.traffic, Traffic::plus);
       examples =
           merge(
@@ -56,7 +59,7 @@ public record Findings(
   /** The counts about members' choices, by name. Empty if nobody withdrew. */
   public Map<String, Long> ofConsent() {
     Map<String, Long> counts = new LinkedHashMap<>();
-    if (count(Count.WITHDRAWALS) > 0) {
+    if (count(Count.WITHDRAWALS) + count(Count.BLOCKED_FOR_CONSENT) > 0) {
       EnumSet.range(Count.WITHDRAWALS, Count.DIVIDED_BATCHES)
           .forEach(what -> counts.put(what.name().toLowerCase(Locale.ROOT), count(what)));
     }

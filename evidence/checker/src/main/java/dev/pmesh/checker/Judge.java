@@ -16,10 +16,15 @@ public final class Judge {
   /** Judges every history file in the folder and below it. Their writers must have stopped. */
   public static Findings judge(Path folder, Timeline timeline, Evidence evidence)
       throws IOException {
+    return judge(folder, timeline, Withdrawn.NOBODY, evidence);
+  }
+
+  /** The same, for a run that not every member consented to at its start. */
+  public static Findings judge(Path folder, Timeline timeline, Withdrawn before, Evidence evidence) throws IOException {
     var tally = new Tally(timeline.first());
     var writes = new RowWrites(tally);
     replay(folder, writes);
-    var consents = new Consents(timeline, tally);
+    var consents = new Consents(timeline, before, tally);
     if (Files.exists(folder.resolve(CHOICES))) {
       replay(folder.resolve(CHOICES), consents);
     }

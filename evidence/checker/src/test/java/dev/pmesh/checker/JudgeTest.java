@@ -73,6 +73,27 @@ class JudgeTest {
   }
 
   @Test
+  void aMemberWhoWithdrewBeforeTheRunIsKeptOutUntilSheGrants() throws IOException {
+    HistoryWriter.create(folder.resolve(Judge.CHOICES), "admin").chose(7, "ads.targeting", true, 500, 600);
+    for (long at : List.of(50, 700)) {
+      history.reached(7, "ads", at, at + 1);
+      history.reached(7, "matcher", at, at + 1);
+      history.reached(8, "ads", at, at + 1);
+      history.blocked(List.of("ads"), CLICKS, "b1", at, at + 1, "batch");
+    }
+    Withdrawn before = (member, purpose) -> member == 7 && purpose.equals("ads.targeting");
+
+    Findings found = Judge.judge(folder, Fixtures.TIMELINE, before, Fixtures.AUDIT);
+
+    assertThat(found.examples().get(Count.AFTER_FENCE)).containsExactly("data of member 7 reached ads at 50");
+    assertThat(found.count(Count.BLOCKED_AGGREGATES)).isOne();
+    assertThat(found.count(Count.NEEDLESS_BLOCKS)).isOne();
+    Findings ofTwoMachines = Findings.merge(List.of(found, found));
+    assertThat(ofTwoMachines.count(Count.GRANTS)).isOne();
+    assertThat(ofTwoMachines.count(Count.AFTER_FENCE)).isEqualTo(2);
+  }
+
+  @Test
   void onlyTheBlockThatTakesABatchApartIsExcusedForThat() throws IOException {
     history.blocked(List.of("ads"), CLICKS, "divides", 50, 51, "batch");
     history.blocked(List.of("ads"), CLICKS, "b1", 52, 53, "batch");

@@ -1,5 +1,7 @@
 package dev.pmesh.tidewell.judge;
 
+import dev.pmesh.tidewell.traffic.Population;
+import dev.pmesh.checker.Withdrawn;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.checker.Change;
 import dev.pmesh.checker.Evidence;
@@ -74,8 +76,8 @@ public final class Verdicts {
   public Findings ofGuarded(AuditReader audit, Credentials operator) throws IOException {
     try (Stores stores = new Stores(workload, plan, operator)) {
       Touches touches = new Touches(workload, timeline, stores);
-      return Judge.judge(
-          folder.history(), timeline, new AuditEvidence(audit, touches, plan.clock()));
+      Withdrawn before = workload.alreadyWithdrawn().isEmpty() ? Withdrawn.NOBODY : new Population(workload)::hadWithdrawn;
+      return Judge.judge(folder.history(), timeline, before, new AuditEvidence(audit, touches, plan.clock()));
     }
   }
 

@@ -36,8 +36,7 @@ public record RunOptions(
 
   /** The same options, for a file whose times are as they should be. */
   public RunOptions unsqueezed() {
-    Shaping kept = new Shaping(shaping.scale(), 0, shaping.faults(), shaping.allowAll());
-    return new RunOptions(rate, kept, baseline, peer, warmup, drain, pin);
+    return new RunOptions(rate, shaping.unsqueezed(), baseline, peer, warmup, drain, pin);
   }
 
   public RunOptions as(Side side) {

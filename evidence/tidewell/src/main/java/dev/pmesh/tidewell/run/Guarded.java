@@ -38,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A run on the mesh. The first machine plays the admin, and leaves the times of the answers in the
+ * A run on the mesh. The first machine plays the admin and the members, and leaves the times of the answers in the
  * control plane's registry, because every machine needs them to judge its own history.
  *
  * <p>It starts no enforcer. That would attach the agent, and loading, judging and the delay of
@@ -47,6 +47,9 @@ import org.slf4j.LoggerFactory;
 final class Guarded implements Mode {
   private static final Logger log = LoggerFactory.getLogger(Guarded.class);
   private static final String ANSWERS = "answers";
+ private static final String CHOICES = "choices";
+ private static final String IMPORT = "import";
+ private static final Duration FOR_THE_IMPORT = Duration.ofHours(1);
   static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private final Workload workload;
@@ -56,13 +59,12 @@ final class Guarded implements Mode {
   private final PolicyText text;
   private final AdminClient admin;
   private final Notices notices;
+ private final Withdrawing members;
   private final Consumer<String> progress;
 
   Guarded(
       Workload workload, Plan plan, ClusterFolder folder, Path history, Consumer<String> progress) {
-    if (plan.hosts() > 1 && !workload.needingConsent().isEmpty()) {
-      throw new WorkloadException("a workload with withdrawals runs on one machine");
-    }
+    
     this.history = history;
     this.workload = workload;
     this.plan = plan;
@@ -72,7 +74,8 @@ final class Guarded implements Mode {
     this.admin = new AdminClient(folder.credentials(Role.ADMIN), plan.control(), PATIENCE);
     // The roots' disk may be busy with the very tables that are being loaded.
     this.notices = new Notices(new RemoteRegistry(admin.patientRegistry()), plan.clock());
-  }
+ this.members = new Withdrawing(workload, plan.clock(), admin.consent());
+ }
 
   @Override
   public void establish() {
@@ -80,6 +83,20 @@ final class Guarded implements Mode {
       admin.apply(text.of(workload.rules()));
     } else {
       notices.await("the first policy", PATIENCE, () -> admin.history().stream().findAny());
+    }
+  }
+
+  @Override
+  public void importChoices() throws IOException {
+    if (workload.alreadyWithdrawn().isEmpty()) {
+      return;
+    }
+    if (plan.host() == 0) {
+      long imported = members.importEarlier();
+      progress.accept("imported " + imported + " earlier withdrawals");
+      notices.post(IMPORT, imported);
+    } else {
+      notices.read(IMPORT, Long.class, FOR_THE_IMPORT);
     }
   }
 
@@ -99,13 +116,14 @@ final class Guarded implements Mode {
   public List<Answer> changePolicy(long start) throws IOException {
     if (plan.host() != 0) {
       plan.clock().sleepUntil(start + RunClock.micros(workload.duration()));
+      record(List.of(notices.read(CHOICES, Withdrawing.Chosen[].class, PATIENCE)));
       return List.of(notices.read(ANSWERS, Answer[].class, PATIENCE));
     }
     if (workload.timeline(Fault.class).stream().anyMatch(Guarded::mayHitADatabase)) {
       new OnCall(plan, folder.credentials(Role.OPERATOR), admin, progress)
           .watchUntil(start + RunClock.micros(workload.duration()));
     }
-    Runnable awaitChoices = withdraw(start);
+    var choosing = members.schedule(start);
     List<Answer> answers = new ArrayList<>();
     Rules rules = workload.rules();
     for (Change change : workload.timeline(Change.class)) {
@@ -115,21 +133,20 @@ final class Guarded implements Mode {
       answers.add(answer);
       progress.accept(Summary.describe(answer));
     }
-    awaitChoices.run();
+    List<Withdrawing.Chosen> chosen = choosing.join();
+    record(chosen);
+    if (!workload.needingConsent().isEmpty()) {
+      progress.accept(Withdrawing.describe(chosen));
+    }
     if (plan.hosts() > 1) {
-      notices.post(ANSWERS, answers);
+      notices.post(CHOICES, chosen);
+ notices.post(ANSWERS, answers);
     }
     return answers;
   }
 
-  private Runnable withdraw(long start) throws IOException {
-    if (workload.needingConsent().isEmpty()) {
-      return () -> {};
-    }
-    History choices = HistoryWriter.create(history.resolve(Judge.CHOICES), "members");
-    Withdrawing members = new Withdrawing(plan.clock(), admin.consent(), choices);
-    members.schedule(workload, start);
-    return () -> progress.accept(members.await());
+  private void record(List<Withdrawing.Chosen> chosen) throws IOException {
+    if (!chosen.isEmpty()) {History choices = HistoryWriter.create(history.resolve(Judge.CHOICES), "members"); chosen.forEach(some -> some.record(choices));}
   }
 
   private static boolean mayHitADatabase(Fault fault) {

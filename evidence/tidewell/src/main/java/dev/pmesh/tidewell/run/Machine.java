@@ -170,8 +170,8 @@ final class Machine {
     if (plan.hosts() > 1) {
       queues.awaitTopics();
     }
-    long instances =
-        plan.instances().stream().filter(instance -> instance.host() == site.host()).count();
+    mode.importChoices();
+ long instances = plan.instances().stream().filter(instance -> instance.host() == site.host()).count();
     say("starting " + instances + " service instances");
     processes.startServices();
     return rows;

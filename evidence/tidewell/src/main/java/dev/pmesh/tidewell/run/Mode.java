@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.run;
 
+import org.apache.kafka.clients.admin.Admin;
 import dev.pmesh.checker.Findings;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.judge.Answer;
@@ -18,7 +19,10 @@ interface Mode {
   /** Returns once there is a policy. */
   default void establish() {}
 
-  /** Who labels the loaded rows. */
+  /** Returns once the choices from before the run are in force, so that services start with them. */
+ default void importChoices() throws IOException {}
+
+ /** Who labels the loaded rows. */
   default ShardLoader.@Nullable Admin loader() {
     return null;
   }

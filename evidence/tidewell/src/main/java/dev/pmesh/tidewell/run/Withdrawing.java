@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.run;
 
+import java.util.stream.Stream;
 import com.google.common.math.Quantiles;
 import dev.pmesh.checker.History;
 import dev.pmesh.policy.Choice;
@@ -29,38 +30,80 @@ import org.slf4j.LoggerFactory;
 final class Withdrawing {
   private static final double TICK_SECONDS = 0.1;
   private static final int TRIES = 3;
+  private static final int MEMBERS_AN_IMPORT = 1_000_000;
 
+  private final Workload workload;
+  private final Population population;
   private final RunClock clock;
   private final ConsentClient consent;
-  private final History history;
-  private final List<CompletableFuture<Void>> groups = new ArrayList<>();
-  private final Collection<Long> waits = new ConcurrentLinkedQueue<>();
 
-  Withdrawing(RunClock clock, ConsentClient consent, History history) {
-    this.clock = clock;
-    this.consent = consent;
-    this.history = history;
+  /** What some members chose together, from its sending to its acknowledgement. */
+  record Chosen(List<Integer> members, List<String> purposes, Choice.Action action, long from, long to) {
+    void record(History history) {
+      for (int member : members) {
+        purposes.forEach(p -> history.chose(member, p, action == Choice.Action.GRANT, from, to));
+      }
+    }
   }
 
-  /** Members are drawn as often as they act, and each withdraws once. */
-  void schedule(Workload workload, long start) {
-    Population population = new Population(workload);
+  Withdrawing(Workload workload, RunClock clock, ConsentClient consent) {
+    this.workload = workload;
+    this.population = new Population(workload);
+    this.clock = clock;
+    this.consent = consent;
+  }
+
+  /** Imports the withdrawals from before the run, and returns their number. */
+  long importEarlier() {
+    long all = 0;
+    long edition = 0;
+    Set<String> purposes = workload.alreadyWithdrawn().keySet();
+    int members = workload.members().count();
+    for (long first = 0; first < members; first += MEMBERS_AN_IMPORT) {
+      List<Choice> some = new ArrayList<>();
+      for (long member = first; member < Math.min(members, first + MEMBERS_AN_IMPORT); member++) {
+        for (String purpose : purposes) {
+          if (population.hadWithdrawn(member, purpose)) {
+            some.add(new Choice(member, Choice.Action.WITHDRAW, purpose));
+          }
+        }
+      }
+      edition = some.isEmpty() ? edition : consent.commit(some);
+      all += some.size();
+    }
+    if (all > 0) {
+      consent.fence(edition, progress -> {});
+    }
+    return all;
+  }
+
+  /**
+   * Members are drawn as often as they act, among those who have not withdrawn yet. The future has
+   * all choices once they are acknowledged.
+   */
+  CompletableFuture<List<Chosen>> schedule(long start) {
     SplittableRandom random = new SplittableRandom(Seeds.mix(workload.seed(), "consent"));
     Set<Integer> drawn = new HashSet<>();
+    Collection<Chosen> chosen = new ConcurrentLinkedQueue<>();
+    List<CompletableFuture<Void>> groups = new ArrayList<>();
     for (Withdrawals wave : workload.timeline(Withdrawals.class)) {
       long due = 0;
       double end = Math.min(wave.at() + wave.lasts(), workload.duration());
       for (double at = wave.at(); at < end; at += TICK_SECONDS) {
         long count = Math.round((at + TICK_SECONDS - wave.at()) * wave.perSecond()) - due;
         due += count;
-        int[] members =
-            IntStream.generate(() -> population.actor(random))
+        List<Integer> members =
+            Stream.generate(() -> population.actor(random))
                 .limit(10 * count)
+                .filter(m -> wave.purposes().stream().noneMatch(p -> population.hadWithdrawn(m, p)))
                 .filter(drawn::add)
                 .limit(count)
-                .toArray();
-        Runnable withdraw = () -> choose(members, wave.purposes(), Choice.Action.WITHDRAW);
-        Runnable grant = () -> choose(members, wave.purposes(), Choice.Action.GRANT);
+                .toList();
+        if (members.isEmpty()) {
+          continue;
+        }
+        Runnable withdraw = () -> chosen.add(choose(members, wave.purposes(), Choice.Action.WITHDRAW));
+        Runnable grant = () -> chosen.add(choose(members, wave.purposes(), Choice.Action.GRANT));
         var group = CompletableFuture.runAsync(withdraw, at(start, at));
         double back = at + wave.grantAfter();
         groups.add(
@@ -69,6 +112,7 @@ final class Withdrawing {
                 : group);
       }
     }
+    return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new)).thenApply(done -> List.copyOf(chosen));
   }
 
   private Executor at(long start, double second) {
@@ -77,20 +121,14 @@ final class Withdrawing {
         wait, TimeUnit.MICROSECONDS, task -> new Thread(task).start());
   }
 
-  private void choose(int[] members, List<String> purposes, Choice.Action action) {
+  private Chosen choose(List<Integer> members, List<String> purposes, Choice.Action action) {
     List<Choice> choices = new ArrayList<>();
     for (int member : members) {
       purposes.forEach(purpose -> choices.add(new Choice(member, action, purpose)));
     }
     long from = clock.micros();
-    if (!choices.isEmpty()) {
-      insist(choices);
-    }
-    long to = clock.micros();
-    for (Choice choice : choices) {
-      waits.add(to - from);
-      history.chose(choice.member(), choice.purpose(), action == Choice.Action.GRANT, from, to);
-    }
+    insist(choices);
+    return new Chosen(members, purposes, action, from, clock.micros());
   }
 
   private void insist(List<Choice> choices) {
@@ -106,9 +144,8 @@ final class Withdrawing {
     consent.apply(choices);
   }
 
-  /** Returns once all are acknowledged, with how long that took them. */
-  String await() {
-    groups.forEach(CompletableFuture::join);
+  static String describe(List<Chosen> all) {
+    List<Long> waits = all.stream().flatMap(some -> some.members.stream().map(member -> some.to - some.from)).toList();
     if (waits.isEmpty()) {
       return "no member has chosen";
     }

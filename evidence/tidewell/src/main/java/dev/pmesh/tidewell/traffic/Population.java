@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.traffic;
 
+import java.util.Map;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.Workload.Hot;
 import dev.pmesh.tidewell.workload.Workload.Origin;
@@ -12,12 +13,14 @@ import java.util.SplittableRandom;
 public final class Population {
   private final Workload.Members members;
   private final long seed;
+ private final Map<String, Double> withdrawn;
   private final Zipf actors;
   private final Zipf targets;
 
   public Population(Workload workload) {
     members = workload.members();
     seed = workload.seed();
+ withdrawn = workload.alreadyWithdrawn();
     actors = new Zipf(members.count(), members.actorZipf());
     targets = new Zipf(members.count(), members.targetZipf());
   }
@@ -48,6 +51,12 @@ public final class Population {
       members.tags().getOrDefault(group, List.of()).forEach(tag -> categories.add(tag.category()));
     }
     return categories;
+  }
+
+  /** Whether a member withdrew from a purpose before the run. That has nothing to do with tags. */
+  public boolean hadWithdrawn(long member, String purpose) {
+    Double share = withdrawn.get(purpose);
+    return share != null && Seeds.unit(Seeds.mix(~seed, purpose), member) < share;
   }
 
   public int actor(SplittableRandom random) {

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.workload;
 
+import java.util.Map;
 import java.util.List;
 import java.util.Locale;
 
@@ -30,9 +31,10 @@ public sealed interface Event {
    * Members who withdraw their consent to some purposes, at a steady rate.
    *
    * @param grantAfter the seconds after which each grants it again
-   */
+ * @param already for some of the purposes, the share of members who withdrew before the run
+ */
   record Withdrawals(
-      double at, double lasts, double perSecond, List<String> purposes, double grantAfter)
+      double at, double lasts, double perSecond, List<String> purposes, double grantAfter, Map<String, Double> already)
       implements Event {}
 
   /** One request by the first hot member. */

@@ -7,8 +7,9 @@ package dev.pmesh.tidewell.workload;
  * @param seconds the length that all times are squeezed to, or 0 for the file's own
  * @param faults whether the timeline's faults happen
  * @param allowAll whether every category allows every purpose, so that nothing is blocked
+ * @param consent whether ads and training need consent, from which some have withdrawn and more do
  */
-public record Shaping(double scale, double seconds, boolean faults, boolean allowAll) {
+public record Shaping(double scale, double seconds, boolean faults, boolean allowAll, boolean consent) {
   /** The file as it is written. */
   public static final Shaping NONE = new Shaping(1, 0, true, false);
 
@@ -19,6 +20,14 @@ public record Shaping(double scale, double seconds, boolean faults, boolean allo
     if (!(seconds >= 0 && seconds <= 86_400)) {
       throw new WorkloadException("the length must be at most a day, and not negative: " + seconds);
     }
+  }
+
+  public Shaping(double scale, double seconds, boolean faults, boolean allowAll) {
+    this(scale, seconds, faults, allowAll, false);
+  }
+
+  public Shaping unsqueezed() {
+    return new Shaping(scale, 0, faults, allowAll, consent);
   }
 
   int scaled(int size) {

@@ -1,5 +1,7 @@
 package dev.pmesh.tidewell.workload;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.pmesh.tidewell.workload.Event.Change;
 import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Names.Kind;
@@ -51,13 +53,20 @@ final class TimelineReader {
     if (purposes.items().isEmpty()) {
       throw purposes.error("needs at least one purpose");
     }
+    List<String> named = purposes.list(purpose -> names.resolve(Kind.PURPOSE, purpose));
+    Map<String, Double> already = new HashMap<>();
+    entry.get("already").entries().forEach(
+        (purpose, share) -> {
+          Field name = share.withText(purpose);
+          name.among(purposes.list(Field::text), "purpose of this withdrawal");
+          already.put(names.resolve(Kind.PURPOSE, name), share.number(0, 1));
+        });
     Field back = entry.get("grant_after_s");
     return new Event.Withdrawals(
         at,
         time.applyAsDouble(entry.get("for_s")),
         entry.get("per_s").number(0, 100_000),
-        purposes.list(purpose -> names.resolve(Kind.PURPOSE, purpose)),
-        back.present() ? time.applyAsDouble(back) : Double.POSITIVE_INFINITY);
+        named, back.present() ? time.applyAsDouble(back) : Double.POSITIVE_INFINITY, already);
   }
 
   private Change change(Field entry, double at) {

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.workload;
 
+import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,13 @@ public record Workload(
         .flatMap(wave -> wave.purposes().stream())
         .distinct()
         .toList();
+  }
+
+  /** For some purposes, the share of members who have withdrawn before the run. */
+  public Map<String, Double> alreadyWithdrawn() {
+    Map<String, Double> shares = new TreeMap<>();
+    timeline(Event.Withdrawals.class).forEach(wave -> wave.already().forEach((p, share) -> shares.merge(p, share, Math::max)));
+    return shares;
   }
 
   /** The flows of one kind, in file order. */

@@ -28,6 +28,9 @@ final class WorkloadReader {
   /** PostgreSQL returns at most 1,664 columns, and a query selects two from each table. */
   private static final int MAX_WIDTH = 800;
 
+  private static final ImmutableMap<String, Double> WITHDRAWN = ImmutableMap.of("ads", 0.15, "training", 0.1);
+  private static final double WITHDRAWALS_A_SECOND = 100;
+
   private final Field file;
   private final Shaping shaping;
   private final double duration;
@@ -64,7 +67,10 @@ final class WorkloadReader {
     Map<String, String> sinks = section(Kind.SINK, file.get("sinks"), (name, s) -> purpose(s));
     Warehouse warehouse = warehouse();
     readFlows(warehouse);
-    List<Event> timeline = new TimelineReader(names, flows, this::time).read(file.get("timeline"));
+    List<Event> timeline = new ArrayList<>(new TimelineReader(names, flows, this::time).read(file.get("timeline")));
+    if (shaping.consent()) {
+      timeline.add(0, withdrawals(purposes));
+    }
     Map<String, Span> windows = new LinkedHashMap<>();
     file.get("windows").entries().forEach((n, w) -> windows.put(n, span(w.first(), w.second())));
     return new Workload(
@@ -84,6 +90,14 @@ final class WorkloadReader {
         List.copyOf(flows),
         steps.all(),
         timeline.stream().filter(this::happens).toList());
+  }
+
+  private Event withdrawals(List<String> purposes) {
+    List<String> optOut = List.copyOf(WITHDRAWN.keySet());
+    if (!purposes.containsAll(optOut)) {
+      throw file.get("policy").get("purposes").error("--consent needs the purposes " + optOut);
+    }
+    return new Event.Withdrawals(0, duration, WITHDRAWALS_A_SECOND, optOut, Double.POSITIVE_INFINITY, WITHDRAWN);
   }
 
   private boolean happens(Event event) {

@@ -1,5 +1,8 @@
 package dev.pmesh.tidewell.workload;
 
+import java.util.stream.IntStream;
+import dev.pmesh.tidewell.traffic.Population;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +77,21 @@ class WorkloadFileTest {
         .containsValue(new Workload.Service("matcher", "matchmaking", 4, 100));
     assertThat(workload.windows()).containsOnlyKeys("steady");
     assertThat(workload.timeline()).isEmpty();
+  }
+
+  @Test
+  void consentHasSomeWithdrawnAtTheStartAndNeedsItsPurposes() throws IOException {
+    Shaping consent = new Shaping(1, 0, true, false, true);
+    Workload workload = WorkloadFile.read(Workloads.file("demo"), consent);
+    Population population = new Population(workload);
+
+    assertThat(workload.needingConsent()).containsExactly("ads", "training");
+    assertThat(Stream.of("ads", "training", "analytics"))
+        .map(p -> IntStream.range(0, 100_000).filter(m -> population.hadWithdrawn(m, p)).count())
+        .map(members -> Math.round(members / 1000.0))
+        .containsExactly(15L, 10L, 0L);
+    Path other = demoWith("\"training\"", "\"learning\"");
+    assertThatThrownBy(() -> WorkloadFile.read(other, consent)).hasMessageContaining("--consent needs the purposes [ads, training]");
   }
 
   @Test
