@@ -15,6 +15,7 @@ final class Placer {
   private final Shape shape;
   private final List<Place> nodes = new ArrayList<>();
   private final Map<String, Integer> portsUsed = new HashMap<>();
+  private int firstDatabase;
 
   Placer(Shape shape) {
     this.shape = shape;
@@ -32,6 +33,7 @@ final class Placer {
     for (int queue = 0; queue < shape.queues(); queue++) {
       replicas("queue" + queue, Kind.BROKER, queue, false, shape.brokers());
     }
+    firstDatabase = nodes.size();
     for (int shard = 0; shard < shape.shards(); shard++) {
       replicas("shard" + shard, Kind.DATABASE, shard, false, shape.standby() ? REPLICAS : 1);
     }
@@ -47,10 +49,19 @@ final class Placer {
           case DATABASE -> count > 1 ? 2 : 1;
         };
     for (int replica = 0; replica < count; replica++) {
-      String host = shape.hosts().get(nodes.size() % shape.hosts().size());
+      String host = shape.hosts().get(turn(kind, group, replica) % shape.hosts().size());
       List<Integer> ports = Stream.generate(() -> nextPort(host)).limit(portCount).toList();
       nodes.add(new Place(prefix + "-" + replica, kind, group, root, host, ports));
     }
+  }
+
+  /**
+   * A shard's first copy starts as its primary, so shards that share machines overlap in a ring.
+   */
+  private int turn(Kind kind, int group, int replica) {
+    return kind == Kind.DATABASE && shape.databaseHosts() > 0
+        ? firstDatabase + (group + replica) % shape.databaseHosts()
+        : nodes.size();
   }
 
   private int nextPort(String host) {

@@ -1,6 +1,7 @@
 package dev.pmesh.cluster;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
 import dev.pmesh.control.NodeConfig;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param brokers of each queue. Three of them hold each partition.
  * @param shards PostgreSQL primaries
  * @param standby whether each shard has three copies, which fail over by themselves
+ * @param databaseHosts how many machines all shards share, or 0 to give each copy the next one
  * @param reserveMs how long services go on without the control plane
  * @param firstPort the first of the ports used on each host, or 0 to take free ones on loopback
  */
@@ -29,6 +31,7 @@ public record Shape(
     int brokers,
     int shards,
     boolean standby,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int databaseHosts,
     int leaseMs,
     int reserveMs,
     int firstPort) {
@@ -47,6 +50,12 @@ public record Shape(
     require(cells >= 0 && queues >= 0 && shards >= 0, "a count is negative");
     require(Math.max(cells, Math.max(queues, shards)) <= 1000, "a count is over 1000");
     require(brokers >= LEAST_BROKERS && brokers <= 1000, "brokers must be in 3..1000");
+    require(
+        databaseHosts >= 0 && databaseHosts <= hosts.size(),
+        "database_hosts must be in 0.." + hosts.size());
+    require(
+        databaseHosts == 0 || databaseHosts >= 3 || !standby,
+        "database_hosts must be at least 3, to keep a shard's copies apart");
     require(leaseMs >= 500 && leaseMs <= 60_000, "lease_ms must be in 500..60000");
     require(reserveMs >= 0 && reserveMs <= 3_600_000, "reserve_ms must be in 0..3600000");
     require(firstPort >= 0 && firstPort < 65_000, "first_port must be below 65000");
@@ -71,6 +80,7 @@ public record Shape(
         LEAST_BROKERS,
         shards,
         standby,
+        0,
         leaseMs,
         DEFAULT_RESERVE_MS,
         firstPort);
@@ -99,6 +109,7 @@ public record Shape(
       @JsonProperty("brokers") @Nullable Integer brokers,
       @JsonProperty("shards") @Nullable Integer shards,
       @JsonProperty("standby") @Nullable Boolean standby,
+      @JsonProperty("database_hosts") @Nullable Integer databaseHosts,
       @JsonProperty("lease_ms") @Nullable Integer leaseMs,
       @JsonProperty("reserve_ms") @Nullable Integer reserveMs,
       @JsonProperty("first_port") @Nullable Integer firstPort) {
@@ -110,6 +121,7 @@ public record Shape(
         Objects.requireNonNullElse(brokers, LEAST_BROKERS),
         Objects.requireNonNullElse(shards, 1),
         Objects.requireNonNullElse(standby, hosts != null && hosts.size() > 1),
+        Objects.requireNonNullElse(databaseHosts, 0),
         Objects.requireNonNullElse(leaseMs, DEFAULT_LEASE_MS),
         Objects.requireNonNullElse(reserveMs, DEFAULT_RESERVE_MS),
         Objects.requireNonNullElse(firstPort, hosts == null ? 0 : 7000));
@@ -117,12 +129,33 @@ public record Shape(
 
   /** The same machines and stores with no control plane, as a baseline runs. */
   public Shape withoutControl() {
-    return new Shape(hosts, 0, 0, queues, brokers, shards, standby, leaseMs, reserveMs, firstPort);
+    return new Shape(
+        hosts,
+        0,
+        0,
+        queues,
+        brokers,
+        shards,
+        standby,
+        databaseHosts,
+        leaseMs,
+        reserveMs,
+        firstPort);
   }
 
   public Shape withLeases(int termMs, int reserveMs) {
     return new Shape(
-        hosts, roots, cells, queues, brokers, shards, standby, termMs, reserveMs, firstPort);
+        hosts,
+        roots,
+        cells,
+        queues,
+        brokers,
+        shards,
+        standby,
+        databaseHosts,
+        termMs,
+        reserveMs,
+        firstPort);
   }
 
   private static void require(boolean holds, String otherwise) {

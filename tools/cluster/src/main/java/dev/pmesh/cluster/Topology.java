@@ -12,8 +12,11 @@ import java.util.Optional;
 public record Topology(int format, Shape shape, List<Place> nodes) {
   static final int FORMAT = 1;
 
+  /** It adds {@code database_hosts}, and is written only where that is set. */
+  private static final int SHARING_FORMAT = 2;
+
   public Topology {
-    if (format != FORMAT) {
+    if (format != FORMAT && format != SHARING_FORMAT) {
       throw new IllegalArgumentException("format " + format + " is not known to this release");
     }
     nodes = List.copyOf(nodes);
@@ -24,7 +27,8 @@ public record Topology(int format, Shape shape, List<Place> nodes) {
    * port, every machine works out the same topology.
    */
   public static Topology of(Shape shape) {
-    return new Topology(FORMAT, shape, new Placer(shape).placeAll());
+    int format = shape.databaseHosts() == 0 ? FORMAT : SHARING_FORMAT;
+    return new Topology(format, shape, new Placer(shape).placeAll());
   }
 
   public List<Place> roots() {

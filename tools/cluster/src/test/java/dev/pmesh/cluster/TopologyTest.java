@@ -36,6 +36,33 @@ class TopologyTest {
   }
 
   @Test
+  void shardsThatShareMachinesGiveEachOnePrimaryAndKeepTheirCopiesApart(@TempDir Path files)
+      throws IOException {
+    String json =
+        "{\"hosts\": [\"a\", \"b\", \"c\", \"d\", \"e\", \"f\", \"g\", \"h\"], \"queues\": 0, \"shards\": 4, \"database_hosts\": %d}";
+    Path file = Files.writeString(files.resolve("shape.json"), json.formatted(4));
+    Topology topology = Topology.of(Shape.read(file));
+
+    assertThat(List.of(0, 1, 2, 3))
+        .map(
+            shard ->
+                topology.group(Place.Kind.DATABASE, shard).stream()
+                    .map(Place::host)
+                    .reduce("", String::concat))
+        .containsExactly("def", "efg", "fgd", "gde");
+    assertThat(topology.nodes()).map(Place::address).doesNotHaveDuplicates();
+    Path stored = files.resolve("cluster.json");
+    JsonFiles.write(stored, topology);
+    assertThat(JsonFiles.read(stored, Topology.class)).isEqualTo(topology);
+    assertThat(topology.format()).isEqualTo(2);
+
+    JsonFiles.write(stored, Topology.of(Shape.read(Files.writeString(file, json.formatted(0)))));
+    assertThat(stored).content().contains("\"format\" : 1").doesNotContain("database_hosts");
+    assertThatThrownBy(() -> Shape.read(Files.writeString(file, json.formatted(2))))
+        .hasMessageContaining("at least 3");
+  }
+
+  @Test
   void aQueueHasThreeBrokersOrMore() throws IOException {
     Shape shape = read("{\"queues\": 2, \"brokers\": 7}");
     assertThat(Topology.of(shape.withoutControl()).queue(1).brokers()).hasSize(7);

@@ -196,8 +196,9 @@ public final class Layout {
   private int nextHost() {
     int hosts = shape.hosts().size();
     int nodes = (int) spots.stream().takeWhile(spot -> spot.place() != null).count();
-    return 3 * nodes <= 2 * hosts
-        ? nodes + (spots.size() - nodes) % (hosts - nodes)
+    int taken = (int) spots.stream().limit(nodes).map(Spot::host).distinct().count();
+    return 3 * taken <= 2 * hosts
+        ? taken + (spots.size() - nodes) % (hosts - taken)
         : spots.size() % hosts;
   }
 

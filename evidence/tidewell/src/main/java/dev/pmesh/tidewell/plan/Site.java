@@ -60,6 +60,7 @@ public record Site(
             shape.brokers(),
             shape.shards(),
             shape.standby(),
+            shape.databaseHosts(),
             shape.leaseMs(),
             shape.reserveMs(),
             shape.firstPort() + others * PORTS_A_CLUSTER);

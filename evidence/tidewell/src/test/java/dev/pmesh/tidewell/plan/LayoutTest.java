@@ -89,6 +89,17 @@ class LayoutTest {
     }
   }
 
+  @Test
+  void servicesTakeAllTheMachinesThatSharingShardsLeave() {
+    Workload full = WorkloadFile.read(Workloads.file("tidewell"), Shaping.NONE);
+    List<String> names = IntStream.range(0, 30).mapToObj(i -> "host" + i).toList();
+    Shape shape = new Shape(names, 3, 1, 1, 3, 10, true, 10, 5000, 0, 7000);
+    Plan plan =
+        new Layout(full, Workloads.options(100, false), new Site(shape, 0, "ca", 1, 0)).plan();
+
+    assertThat(plan.generatorHosts()).isEqualTo(IntStream.range(16, 30).boxed().toList());
+  }
+
   private static Layout layout(Workload workload, int hosts, int host, boolean baseline) {
     List<String> names = IntStream.range(0, hosts).mapToObj(i -> "host" + i).toList();
     Shape shape = new Shape(names, 5, 1, 2, 2, true, 5000, 7000);
