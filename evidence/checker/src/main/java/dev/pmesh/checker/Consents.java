@@ -1,28 +1,26 @@
 package dev.pmesh.checker;
 
-import org.jspecify.annotations.Nullable;
 import dev.pmesh.checker.Timeline.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Members' choices over time. Each consents at first, unless {@link Withdrawn}, and a choice may be in force from when it was
- * sent until a later one is acknowledged.
+ * Members' choices over time. Each consents at first, unless {@link Withdrawn}, and a choice may be
+ * in force from when it was sent until a later one is acknowledged.
  */
 final class Consents implements History {
   private record Choice(boolean allows, long sentAt, long acknowledgedAt) {}
 
-  
-
   private final Timeline timeline;
   private final Withdrawn before;
- private final Tally tally;
+  private final Tally tally;
   private final Map<String, Map<Long, List<Choice>>> byPurpose = new HashMap<>();
 
   Consents(Timeline timeline, Withdrawn before, Tally tally) {
- this.before = before;
+    this.before = before;
     this.timeline = timeline;
     this.tally = tally;
   }
@@ -48,7 +46,8 @@ final class Consents implements History {
   /** How a flow of one member's data stands that was checked at some time in a span. */
   Standing flow(long member, String destination, long from, long to) {
     String purpose = timeline.first().purposes().get(destination);
-    List<Choice> all = byPurpose.getOrDefault(purpose, Map.of()).getOrDefault(member, atFirst(member, purpose));
+    List<Choice> all =
+        byPurpose.getOrDefault(purpose, Map.of()).getOrDefault(member, atFirst(member, purpose));
     long earliest = Math.min(from, to) - timeline.skewMicros();
     long latest = Math.max(from, to) + timeline.skewMicros();
     boolean some = false;

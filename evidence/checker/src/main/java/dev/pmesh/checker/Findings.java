@@ -1,11 +1,11 @@
 package dev.pmesh.checker;
 
-import java.util.Set;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -26,7 +26,7 @@ public record Findings(
     Map<String, Map<Integer, Offsets>> acknowledged,
     Map<String, Map<Integer, Offsets>> consumed) {
   static final int MAX_EXAMPLES = 5;
- private static final Set<Count> CHOICES = Set.of(Count.WITHDRAWALS, Count.GRANTS);
+  private static final Set<Count> CHOICES = Set.of(Count.WITHDRAWALS, Count.GRANTS);
 
   /** The findings of all the histories together. It holds one part at a time. */
   public static Findings merge(Iterable<Findings> parts) {
@@ -37,7 +37,8 @@ public record Findings(
     var consumed = new OffsetTally();
     for (Findings part : parts) {
       // Every machine judges by all members' choices.
-      part.counts.forEach((what, more) -> counts.merge(what, more, CHOICES.contains(what) ? Long::max : Long::sum));
+      part.counts.forEach(
+          (what, more) -> counts.merge(what, more, CHOICES.contains(what) ? Long::max : Long::sum));
       traffic = merge(traffic, part.traffic, Traffic::plus);
       examples =
           merge(
@@ -64,6 +65,11 @@ public record Findings(
           .forEach(what -> counts.put(what.name().toLowerCase(Locale.ROOT), count(what)));
     }
     return counts;
+  }
+
+  /** For each consumer, the acknowledged records beyond the last one that it reached. */
+  public Map<String, Long> unread(Map<String, String> topicsByConsumer) {
+    return new Losses(this, topicsByConsumer).unread;
   }
 
   /** One of the counts. */

@@ -20,7 +20,8 @@ public final class Judge {
   }
 
   /** The same, for a run that not every member consented to at its start. */
-  public static Findings judge(Path folder, Timeline timeline, Withdrawn before, Evidence evidence) throws IOException {
+  public static Findings judge(Path folder, Timeline timeline, Withdrawn before, Evidence evidence)
+      throws IOException {
     var tally = new Tally(timeline.first());
     var writes = new RowWrites(tally);
     replay(folder, writes);

@@ -3,6 +3,7 @@ package dev.pmesh.checker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -11,7 +12,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class Losses {
   long acknowledged;
   long lost;
-  long backlog;
+  final Map<String, Long> unread = new TreeMap<>();
   final List<String> examples = new ArrayList<>();
 
   Losses(Findings findings, Map<String, String> topicsByConsumer) {
@@ -27,9 +28,12 @@ final class Losses {
           findings
               .acknowledged()
               .getOrDefault(topic, Map.of())
-              .forEach(
-                  (id, sent) -> missed(consumer + " of " + topic + "-" + id, sent, got.get(id)));
+              .forEach((id, sent) -> missed(consumer, topic + "-" + id, sent, got.get(id)));
         });
+  }
+
+  long backlog() {
+    return unread.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** A log that loses its end hands the same offsets out again. */
@@ -39,14 +43,21 @@ final class Losses {
     lose(repeats, () -> partition + " acknowledged " + repeats + " offsets again");
   }
 
-  private void missed(String reader, Offsets sent, @Nullable Offsets got) {
+  private void missed(String consumer, String partition, Offsets sent, @Nullable Offsets got) {
     RoaringBitmap consumed = got == null ? new RoaringBitmap() : got.bitmap();
     RoaringBitmap missing = RoaringBitmap.andNot(sent.bitmap(), consumed);
     long passed = consumed.isEmpty() ? 0 : missing.rankLong(consumed.last());
-    backlog += missing.getLongCardinality() - passed;
+    unread.merge(consumer, missing.getLongCardinality() - passed, Long::sum);
     lose(
         passed,
-        () -> reader + " passed over " + passed + " records, from offset " + missing.first());
+        () ->
+            consumer
+                + " of "
+                + partition
+                + " passed over "
+                + passed
+                + " records, from offset "
+                + missing.first());
   }
 
   private void lose(long count, Supplier<String> example) {

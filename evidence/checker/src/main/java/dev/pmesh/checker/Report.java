@@ -49,7 +49,7 @@ public record Report(
             findings.count(Count.FORBIDDEN),
             findings.count(Count.AFTER_FENCE),
             findings.count(Count.WEAKENED),
-            losses.lost + (drained ? losses.backlog : 0),
+            losses.lost + (drained ? losses.backlog() : 0),
             findings.count(Count.UNAUDITED));
     List<String> examples = new ArrayList<>();
     findings
@@ -65,7 +65,7 @@ public record Report(
         findings.count(Count.DELIVERIES),
         findings.count(Count.BLOCKS),
         findings.count(Count.DECLASSIFICATIONS),
-        drained ? 0 : losses.backlog,
+        drained ? 0 : losses.backlog(),
         findings.count(Count.DAMAGED_FILES),
         findings.traffic(),
         promises(findings, found, losses.acknowledged),

@@ -74,7 +74,8 @@ class JudgeTest {
 
   @Test
   void aMemberWhoWithdrewBeforeTheRunIsKeptOutUntilSheGrants() throws IOException {
-    HistoryWriter.create(folder.resolve(Judge.CHOICES), "admin").chose(7, "ads.targeting", true, 500, 600);
+    HistoryWriter.create(folder.resolve(Judge.CHOICES), "admin")
+        .chose(7, "ads.targeting", true, 500, 600);
     for (long at : List.of(50, 700)) {
       history.reached(7, "ads", at, at + 1);
       history.reached(7, "matcher", at, at + 1);
@@ -85,7 +86,8 @@ class JudgeTest {
 
     Findings found = Judge.judge(folder, Fixtures.TIMELINE, before, Fixtures.AUDIT);
 
-    assertThat(found.examples().get(Count.AFTER_FENCE)).containsExactly("data of member 7 reached ads at 50");
+    assertThat(found.examples().get(Count.AFTER_FENCE))
+        .containsExactly("data of member 7 reached ads at 50");
     assertThat(found.count(Count.BLOCKED_AGGREGATES)).isOne();
     assertThat(found.count(Count.NEEDLESS_BLOCKS)).isOne();
     Findings ofTwoMachines = Findings.merge(List.of(found, found));

@@ -71,7 +71,12 @@ final class ResultOutput {
 
   /** Gives the exit code. A baseline is expected to break the promises. */
   int print(Result result) throws IOException {
-    print(result, Summary.of(result));
+    return print(result, result, "");
+  }
+
+  /** The same, with more to write and to print. */
+  int print(Result result, Object whole, String more) throws IOException {
+    print(whole, Summary.of(result) + more);
     return result.sound() ? Subcommand.OK : Subcommand.FAILED;
   }
 }

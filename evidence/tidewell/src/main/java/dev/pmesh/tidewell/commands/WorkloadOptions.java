@@ -42,7 +42,10 @@ final class WorkloadOptions {
       description = "Let every category go everywhere, so that nothing is blocked.")
   private boolean allowAll;
 
-  @Option(names = "--consent", description = "Make ads and training opt-out: 15%% and 10%% have withdrawn, and 100 more do each second.")
+  @Option(
+      names = "--consent",
+      description =
+          "Make ads and training opt-out: 15%% and 10%% have withdrawn, and 100 more do each second.")
   private boolean consent;
 
   @Option(
@@ -67,7 +70,13 @@ final class WorkloadOptions {
   RunOptions options(boolean faults) {
     try {
       return new RunOptions(
-          rate, new Shaping(scale, seconds, faults, allowAll, consent), false, false, warmup, drain, pin);
+          rate,
+          new Shaping(scale, seconds, faults, allowAll, consent),
+          false,
+          false,
+          warmup,
+          drain,
+          pin);
     } catch (WorkloadException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
  * stolen.
  */
 final class Starving implements Undo {
-  /** A slice with the running time after it, on average. */
-  private static final long CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  /** A slice with the running time after it, on average. It is the period of a Linux CPU quota. */
+  private static final long CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** To find descendants means reading every process of the machine. */
   private static final long LIST_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);

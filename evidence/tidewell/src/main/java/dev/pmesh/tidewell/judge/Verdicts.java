@@ -1,7 +1,5 @@
 package dev.pmesh.tidewell.judge;
 
-import dev.pmesh.tidewell.traffic.Population;
-import dev.pmesh.checker.Withdrawn;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.checker.Change;
 import dev.pmesh.checker.Evidence;
@@ -10,10 +8,12 @@ import dev.pmesh.checker.Judge;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.checker.Rulebook;
 import dev.pmesh.checker.Timeline;
+import dev.pmesh.checker.Withdrawn;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.peer.BlockTopic;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.RunFolder;
+import dev.pmesh.tidewell.traffic.Population;
 import dev.pmesh.tidewell.workload.Event;
 import dev.pmesh.tidewell.workload.Workload;
 import java.io.IOException;
@@ -76,8 +76,12 @@ public final class Verdicts {
   public Findings ofGuarded(AuditReader audit, Credentials operator) throws IOException {
     try (Stores stores = new Stores(workload, plan, operator)) {
       Touches touches = new Touches(workload, timeline, stores);
-      Withdrawn before = workload.alreadyWithdrawn().isEmpty() ? Withdrawn.NOBODY : new Population(workload)::hadWithdrawn;
-      return Judge.judge(folder.history(), timeline, before, new AuditEvidence(audit, touches, plan.clock()));
+      Withdrawn before =
+          workload.alreadyWithdrawn().isEmpty()
+              ? Withdrawn.NOBODY
+              : new Population(workload)::hadWithdrawn;
+      return Judge.judge(
+          folder.history(), timeline, before, new AuditEvidence(audit, touches, plan.clock()));
     }
   }
 

@@ -22,10 +22,6 @@ public record Figures(Map<Count, Long> counts, Map<Wait, byte[]> waits) {
     return encoded == null ? new Histogram(3) : decode(encoded);
   }
 
-  public Figures plus(Figures other) {
-    return sum(List.of(this, other));
-  }
-
   public static Figures sum(List<Figures> parts) {
     Map<Count, Long> counts = new HashMap<>();
     Map<Wait, Histogram> waits = new HashMap<>();

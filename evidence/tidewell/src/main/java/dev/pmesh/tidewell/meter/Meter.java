@@ -48,7 +48,12 @@ public final class Meter {
   /** The wait of a completed request, which is also kept by its kind. */
   public void timeRequest(double second, String route, long micros) {
     time(second, Wait.REQUEST, micros);
-    windowsAt(second).add(second, route, micros);
+    windowsAt(second).addToRoute(second, route, micros);
+  }
+
+  /** A wait that is kept only under the shard, queue or consumer that it belongs to. */
+  public void time(double second, Part part, Object name, Wait wait, long micros) {
+    windowsAt(second).addToPart(second, part.key(name), wait, micros);
   }
 
   private Windows windowsAt(double second) {

@@ -1,7 +1,12 @@
 package dev.pmesh.tidewell.meter;
 
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * What one or more processes measured.
@@ -9,27 +14,54 @@ import java.util.TreeMap;
  * @param windows the workload's named windows
  * @param seconds each second of the run, from the generators
  * @param failures how often each cause made a step fail, warm-up included
+ * @param parts by a window's name, {@link #ROUTE} and a {@link Part#key}
  */
 public record Readings(
     Figures whole,
     Map<String, Figures> windows,
     Map<Integer, Figures> seconds,
-    Map<String, Long> failures) {
+    Map<String, Long> failures,
+    Map<String, Figures> parts) {
   /** Joins a window's name to a kind of request, to name the waits of that kind alone. */
   public static final String ROUTE = "/";
 
-  public static final Readings NONE = new Readings(Figures.NONE, Map.of(), Map.of(), Map.of());
+  /** Stands for the whole run among the names of windows. */
+  public static final String WHOLE = "";
 
-  public Readings plus(Readings other) {
-    Readings sum =
-        new Readings(
-            whole.plus(other.whole),
-            new TreeMap<>(windows),
-            new TreeMap<>(seconds),
-            new TreeMap<>(failures));
-    other.windows.forEach((name, figures) -> sum.windows.merge(name, figures, Figures::plus));
-    other.seconds.forEach((second, figures) -> sum.seconds.merge(second, figures, Figures::plus));
-    other.failures.forEach((cause, count) -> sum.failures.merge(cause, count, Long::sum));
-    return sum;
+  public Readings {
+    parts = Objects.requireNonNullElse(parts, Map.of());
+  }
+
+  public Figures in(String window) {
+    return window.equals(WHOLE) ? whole : windows.getOrDefault(window, Figures.NONE);
+  }
+
+  public Figures of(String part, String window) {
+    return parts.getOrDefault(window + ROUTE + part, Figures.NONE);
+  }
+
+  public static Readings sum(List<Readings> all) {
+    Map<String, Long> failures = new TreeMap<>();
+    all.forEach(
+        one -> one.failures.forEach((cause, count) -> failures.merge(cause, count, Long::sum)));
+    return new Readings(
+        Figures.sum(all.stream().map(Readings::whole).toList()),
+        sum(all, Readings::windows),
+        sum(all, Readings::seconds),
+        failures,
+        sum(all, Readings::parts));
+  }
+
+  private static <K> Map<K, Figures> sum(
+      List<Readings> all, Function<Readings, Map<K, Figures>> figures) {
+    Map<K, List<Figures>> byKey = new TreeMap<>();
+    all.forEach(
+        one ->
+            figures
+                .apply(one)
+                .forEach(
+                    (key, some) ->
+                        byKey.computeIfAbsent(key, first -> new ArrayList<>()).add(some)));
+    return new TreeMap<>(Maps.transformValues(byKey, Figures::sum));
   }
 }

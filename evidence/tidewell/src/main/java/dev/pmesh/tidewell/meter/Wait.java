@@ -18,5 +18,9 @@ public enum Wait {
   /** From asking for a declassification until its record is durable. */
   AUDIT,
   /** A sample of calls, each from its sending to its handler. Across hosts it has their skew. */
-  HOP
+  HOP,
+  /** A consumer's steps for one batch. */
+  BATCH,
+  /** A pause of an instance's collector. */
+  PAUSE
 }

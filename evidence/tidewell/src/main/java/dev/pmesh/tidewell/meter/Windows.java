@@ -23,6 +23,7 @@ final class Windows {
 
   private final List<Window> seconds = new ArrayList<>();
   private final Map<String, Map<String, Window>> byRoute = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, Window>> byPart = new ConcurrentHashMap<>();
   private final double period;
 
   Windows(Workload workload, boolean eachSecond, double period) {
@@ -70,18 +71,29 @@ final class Windows {
     }
   }
 
-  void add(double second, String route, long micros) {
+  void addToRoute(double second, String route, long micros) {
+    add(byRoute.computeIfAbsent(route, name -> windowsFor(name, 3)), second, Wait.REQUEST, micros);
+  }
+
+  /** There are many parts, and one digit keeps a machine's share small. */
+  void addToPart(double second, String part, Wait wait, long micros) {
+    add(byPart.computeIfAbsent(part, name -> windowsFor(name, 1)), second, wait, micros);
+  }
+
+  private void add(Map<String, Window> own, double second, Wait wait, long micros) {
     double at = withinPeriod(second);
-    for (Window window : byRoute.computeIfAbsent(route, this::windowsFor).values()) {
+    for (Window window : own.values()) {
       if (window.span.contains(at)) {
-        window.add(Wait.REQUEST, micros);
+        window.add(wait, micros);
       }
     }
   }
 
-  private Map<String, Window> windowsFor(String route) {
+  private Map<String, Window> windowsFor(String subject, int digits) {
     Map<String, Window> own = new LinkedHashMap<>();
-    named.forEach((name, w) -> own.put(name + Readings.ROUTE + route, new Window(w.span, 3)));
+    own.put(Readings.WHOLE + Readings.ROUTE + subject, new Window(whole.span, digits));
+    named.forEach(
+        (name, w) -> own.put(name + Readings.ROUTE + subject, new Window(w.span, digits)));
     return own;
   }
 
@@ -95,6 +107,8 @@ final class Windows {
     byRoute.values().forEach(own -> own.forEach((name, w) -> windows.put(name, w.figures())));
     Map<Integer, Figures> bySecond = new TreeMap<>();
     seconds.forEach(window -> bySecond.put((int) window.span.from(), window.figures()));
-    return new Readings(whole.figures(), windows, bySecond, failures);
+    Map<String, Figures> parts = new TreeMap<>();
+    byPart.values().forEach(own -> own.forEach((name, w) -> parts.put(name, w.figures())));
+    return new Readings(whole.figures(), windows, bySecond, failures, parts);
   }
 }

@@ -1,6 +1,7 @@
 package dev.pmesh.tidewell.report;
 
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.google.common.collect.ImmutableList;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Figures;
 import dev.pmesh.tidewell.meter.Wait;
@@ -81,6 +82,11 @@ public record Measures(
     public static final String ALL = "all";
     public static final String IDLE = "idle";
     public static final String WITHHELD = "withheld";
+    public static final String COMPUTING = "computing";
+    public static final String KERNEL = "kernel";
+    public static final String DISK = "disk";
+    static final ImmutableList<String> STATES =
+        ImmutableList.of(COMPUTING, KERNEL, DISK, WITHHELD, IDLE);
 
     static Load of(Map<String, Long> ticks) {
       long all = ticks.getOrDefault(ALL, 0L);

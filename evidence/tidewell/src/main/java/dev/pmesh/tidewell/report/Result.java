@@ -66,7 +66,7 @@ public record Result(
   public static Result of(List<Share> shares) {
     Share first = shares.get(0);
     Share.Outline run = first.outline();
-    Readings readings = shares.stream().map(Share::readings).reduce(Readings.NONE, Readings::plus);
+    Readings readings = Readings.sum(shares.stream().map(Share::readings).toList());
     Findings findings = Findings.merge(shares.stream().map(Share::findings).toList());
     Report report =
         Report.of(
@@ -79,7 +79,7 @@ public record Result(
     }
     Map<String, Measures.Spread> routes = new TreeMap<>();
     readings.windows().forEach((name, f) -> routes.put(name, Measures.spread(f, Wait.REQUEST)));
-    routes.keySet().removeAll(windows.keySet());
+    routes.keySet().removeIf(name -> windows.containsKey(name) || name.startsWith(Readings.ROUTE));
     Map<String, Traffic> sinks = new LinkedHashMap<>();
     run.sinks()
         .forEach(s -> sinks.put(s, report.traffic().getOrDefault(s, new Traffic(0, 0, Map.of()))));

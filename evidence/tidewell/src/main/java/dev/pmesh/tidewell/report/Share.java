@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one machine measured and found. The shares of all machines make a {@link Result}.
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
  * @param cpuByWindow the same for each named window
  * @param drained whether this machine's consumers had reached the ends of their topics
  * @param problems what went wrong with the run itself, such as a process that died unasked
+ * @param usage null in a share of release 0.2
  */
 public record Share(
     int format,
@@ -34,7 +36,8 @@ public record Share(
     List<Injection> faults,
     long rowsLoaded,
     boolean drained,
-    List<String> problems) {
+    List<String> problems,
+    @Nullable Usage usage) {
   public static final int FORMAT = 1;
 
   /** After a window's name in {@code cpuByWindow}: the ticks of the whole machine. */

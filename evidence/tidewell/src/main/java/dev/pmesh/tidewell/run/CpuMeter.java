@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,14 +29,18 @@ final class CpuMeter {
   private final NavigableMap<Double, Map<String, Long>> readings = new TreeMap<>();
   private final NavigableMap<Double, Map<String, Long>> machine = new TreeMap<>();
 
+  final ThreadMeter threads;
+
   CpuMeter(Map<String, List<Child>> childrenByKind) {
+    this.threads = new ThreadMeter(childrenByKind);
     this.children = childrenByKind;
   }
 
   /** Measures until the run ends, and tells of each second at which it reads. */
   void follow(Workload workload, RunClock clock, long start, DoubleConsumer tick) {
-    SortedSet<Double> times = new TreeSet<>(List.of(workload.duration()));
+    SortedSet<Double> times = new TreeSet<>(List.of(0.0, workload.duration()));
     workload.windows().values().forEach(span -> times.addAll(List.of(span.from(), span.to())));
+    Set<Double> edges = Set.copyOf(times);
     for (double second = 0; second < workload.duration(); second++) {
       times.add(second);
     }
@@ -44,6 +49,9 @@ final class CpuMeter {
       machine.put(second, MachineLoad.read());
       children.forEach((kind, some) -> some.forEach(child -> read(kind, child)));
       readings.put(second, Map.copyOf(totals));
+      if (edges.contains(second)) {
+        threads.read(second);
+      }
       tick.accept(second);
     }
   }
@@ -69,11 +77,15 @@ final class CpuMeter {
     return Objects.requireNonNull(sums.floorEntry(second)).getValue();
   }
 
-  private void read(String kind, Child child) {
+  static List<ProcessHandle> processes(String kind, Child child) {
     // Finding descendants means reading every process of the machine, and only databases have any.
     Stream<ProcessHandle> others =
         kind.equals("databases") ? child.handle().descendants() : Stream.of();
-    for (ProcessHandle process : Stream.concat(Stream.of(child.handle()), others).toList()) {
+    return Stream.concat(Stream.of(child.handle()), others).toList();
+  }
+
+  private void read(String kind, Child child) {
+    for (ProcessHandle process : processes(kind, child)) {
       process
           .info()
           .totalCpuDuration()

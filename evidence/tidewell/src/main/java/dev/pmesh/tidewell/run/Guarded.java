@@ -24,7 +24,6 @@ import dev.pmesh.tidewell.workload.Event.Change;
 import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Rules;
 import dev.pmesh.tidewell.workload.Workload;
-import dev.pmesh.tidewell.workload.WorkloadException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -38,8 +37,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A run on the mesh. The first machine plays the admin and the members, and leaves the times of the answers in the
- * control plane's registry, because every machine needs them to judge its own history.
+ * A run on the mesh. The first machine plays the admin and the members, and leaves the times of the
+ * answers in the control plane's registry, because every machine needs them to judge its own
+ * history.
  *
  * <p>It starts no enforcer. That would attach the agent, and loading, judging and the delay of
  * packets would all run under its barriers.
@@ -47,9 +47,9 @@ import org.slf4j.LoggerFactory;
 final class Guarded implements Mode {
   private static final Logger log = LoggerFactory.getLogger(Guarded.class);
   private static final String ANSWERS = "answers";
- private static final String CHOICES = "choices";
- private static final String IMPORT = "import";
- private static final Duration FOR_THE_IMPORT = Duration.ofHours(1);
+  private static final String CHOICES = "choices";
+  private static final String IMPORT = "import";
+  private static final Duration FOR_THE_IMPORT = Duration.ofHours(1);
   static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private final Workload workload;
@@ -59,12 +59,12 @@ final class Guarded implements Mode {
   private final PolicyText text;
   private final AdminClient admin;
   private final Notices notices;
- private final Withdrawing members;
+  private final Withdrawing members;
   private final Consumer<String> progress;
 
   Guarded(
       Workload workload, Plan plan, ClusterFolder folder, Path history, Consumer<String> progress) {
-    
+
     this.history = history;
     this.workload = workload;
     this.plan = plan;
@@ -74,8 +74,8 @@ final class Guarded implements Mode {
     this.admin = new AdminClient(folder.credentials(Role.ADMIN), plan.control(), PATIENCE);
     // The roots' disk may be busy with the very tables that are being loaded.
     this.notices = new Notices(new RemoteRegistry(admin.patientRegistry()), plan.clock());
- this.members = new Withdrawing(workload, plan.clock(), admin.consent());
- }
+    this.members = new Withdrawing(workload, plan.clock(), admin.consent());
+  }
 
   @Override
   public void establish() {
@@ -140,13 +140,16 @@ final class Guarded implements Mode {
     }
     if (plan.hosts() > 1) {
       notices.post(CHOICES, chosen);
- notices.post(ANSWERS, answers);
+      notices.post(ANSWERS, answers);
     }
     return answers;
   }
 
   private void record(List<Withdrawing.Chosen> chosen) throws IOException {
-    if (!chosen.isEmpty()) {History choices = HistoryWriter.create(history.resolve(Judge.CHOICES), "members"); chosen.forEach(some -> some.record(choices));}
+    if (!chosen.isEmpty()) {
+      History choices = HistoryWriter.create(history.resolve(Judge.CHOICES), "members");
+      chosen.forEach(some -> some.record(choices));
+    }
   }
 
   private static boolean mayHitADatabase(Fault fault) {

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.run;
 
+import com.google.common.collect.Maps;
 import dev.pmesh.checker.Findings;
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.ClusterFolder;
@@ -7,6 +8,7 @@ import dev.pmesh.cluster.Place;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.local.Child;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.tidewell.fault.Faults;
 import dev.pmesh.tidewell.fault.Namespaces;
@@ -21,7 +23,10 @@ import dev.pmesh.tidewell.plan.PolicyText;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.plan.RunFolder;
 import dev.pmesh.tidewell.plan.Site;
+import dev.pmesh.tidewell.report.Limit;
+import dev.pmesh.tidewell.report.Phases;
 import dev.pmesh.tidewell.report.Share;
+import dev.pmesh.tidewell.report.Usage;
 import dev.pmesh.tidewell.store.ShardLoader;
 import dev.pmesh.tidewell.workload.Workload;
 import java.io.IOException;
@@ -62,6 +67,7 @@ final class Machine {
   private final Processes processes;
   private final Queues queues;
   private final Mode mode;
+  private final Phases phases = new Phases();
   private final List<String> problems = new ArrayList<>();
 
   Machine(RunFolder folder, Job job, Consumer<String> out) {
@@ -97,6 +103,7 @@ final class Machine {
       var instances = processes.byKind(generator).getOrDefault("services", List.of());
       Pinning.start(Stream.concat(instances.stream(), Stream.of(generator)).toList());
     }
+    phases.ended(Phases.SERVICES, plan.generatorHosts().contains(site.host()));
     rig.addRoundTrip().ifPresent(problems::add);
     long start = start();
     Faults faults =
@@ -104,6 +111,12 @@ final class Machine {
     faults.schedule(start);
     FutureTask<List<Answer>> changes = new FutureTask<>(() -> mode.changePolicy(start));
     new Thread(changes).start();
+    Credentials operator = cluster.folder().credentials(Role.OPERATOR);
+    List<CopyMeter> copies =
+        cluster.places(Place.Kind.DATABASE).stream()
+            .map(copy -> new CopyMeter(workload, clock, copy, operator))
+            .toList();
+    copies.forEach(copy -> copy.follow(start));
     CpuMeter cpu = new CpuMeter(processes.byKind(generator));
     cpu.follow(workload, clock, start, this::tick);
 
@@ -126,14 +139,14 @@ final class Machine {
               cpuByWindow.put(name + Share.MACHINE, cpu.machineDuring(span));
             });
     cpuByWindow.put(Share.MACHINE, cpu.machineDuring(new Workload.Span(0, workload.duration())));
+    List<Readings> readings = new ArrayList<>(List.of(Pauses.read(folder, workload, plan, start)));
+    folder.figures().forEach(file -> readings.add(Json.read(file, Readings.class)));
     return new Share(
         Share.FORMAT,
         site.host(),
         start,
         Share.Outline.of(workload, plan),
-        folder.figures().stream()
-            .map(f -> Json.read(f, Readings.class))
-            .reduce(Readings.NONE, Readings::plus),
+        Readings.sum(readings),
         findings,
         cpu.during(new Workload.Span(0, workload.duration())),
         cpuByWindow,
@@ -141,7 +154,21 @@ final class Machine {
         injections,
         rows,
         drained,
-        problems);
+        problems,
+        usage(cpu.threads, copies));
+  }
+
+  private Usage usage(ThreadMeter threads, List<CopyMeter> copies) {
+    Map<String, Workload.Span> spans = new LinkedHashMap<>(workload.windows());
+    spans.put(Readings.WHOLE, new Workload.Span(0, workload.duration()));
+    return new Usage(
+        layout.topology().shape().hosts().get(site.host()),
+        processes.role(),
+        phases.seconds(),
+        Maps.transformValues(spans, threads::during),
+        Maps.transformValues(
+            spans, span -> copies.stream().map(copy -> copy.during(span)).toList()),
+        Limit.of(workload));
   }
 
   /** Starts everything but the load, and returns the number of rows loaded here. */
@@ -151,14 +178,17 @@ final class Machine {
     Files.createDirectories(folder.history());
     say("starting " + cluster.places().size() + " control, Kafka and PostgreSQL nodes");
     processes.startCluster();
+    phases.ended(Phases.NODES, !cluster.places().isEmpty());
     say(
         plan.options().baseline()
             ? "loading the tables"
             : "applying the policy and loading the tables");
     long rows = 0;
     mode.establish();
+    phases.ended(Phases.POLICY, true);
     for (int queue : groupsLedHere(Place.Kind.BROKER)) {
       queues.setUp(queue, Policy.EMPTY.next(new PolicyText(workload).of(workload.rules())));
+      phases.ended(Phases.TOPICS, true);
     }
     for (int shard : groupsLedHere(Place.Kind.DATABASE)) {
       var operator =
@@ -166,12 +196,15 @@ final class Machine {
               plan.shards().get(shard), cluster.folder().credentials(Role.OPERATOR));
       Path known = site.rows() == null ? null : Path.of(site.rows());
       rows += new ShardLoader(workload, plan, shard, mode.loader()).load(operator, known);
+      phases.ended(Phases.TABLES, true);
     }
     if (plan.hosts() > 1) {
       queues.awaitTopics();
     }
     mode.importChoices();
- long instances = plan.instances().stream().filter(instance -> instance.host() == site.host()).count();
+    phases.ended(Phases.OTHERS, true);
+    long instances =
+        plan.instances().stream().filter(instance -> instance.host() == site.host()).count();
     say("starting " + instances + " service instances");
     processes.startServices();
     return rows;
@@ -192,6 +225,7 @@ final class Machine {
       start = meeting.agree(earliest, clock);
     }
     start += RunClock.micros(delay);
+    phases.add(Phases.SPARE, (start - earliest) / 1e6);
     if (start < earliest) {
       problems.add(
           "machine %s was ready %s ms late for the warm-up"
@@ -222,8 +256,10 @@ final class Machine {
   private Findings judge(List<Answer> answers, long drainedBy)
       throws IOException, InterruptedException {
     say("judging the history");
+    phases.ended(Phases.JUDGING, false);
     try {
       Findings own = mode.judge(new Verdicts(workload, plan, folder, answers));
+      phases.ended(Phases.JUDGING, plan.generatorHosts().contains(site.host()));
       if (site.alone()) {
         return own;
       }
@@ -231,9 +267,12 @@ final class Machine {
       var gathering =
           new Gathering(layout.gathering(), cluster.folder().credentials(Role.OPERATOR));
       BooleanSupplier inTime = () -> clock.micros() < drainedBy + RunClock.micros(site.linger());
-      return site.host() == 0
-          ? gathering.collect(own, plan.hosts() - 1, inTime)
-          : gathering.bring(own, inTime);
+      Findings kept =
+          site.host() == 0
+              ? gathering.collect(own, plan.hosts() - 1, inTime)
+              : gathering.bring(own, inTime);
+      phases.ended(Phases.GATHERING, true);
+      return kept;
     } catch (IOException | RuntimeException | Error e) {
       if (plan.hosts() > 1) {
         say("staying up for the other machines, after " + e);

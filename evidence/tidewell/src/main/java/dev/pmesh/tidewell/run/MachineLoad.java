@@ -25,9 +25,18 @@ final class MachineLoad {
               .map(Long::valueOf)
               .toList();
       return Map.of(
-          Measures.Load.ALL, ticks.stream().reduce(0L, Long::sum),
-          Measures.Load.IDLE, ticks.get(3) + ticks.get(4),
-          Measures.Load.WITHHELD, ticks.get(7));
+          Measures.Load.ALL,
+          ticks.stream().reduce(0L, Long::sum),
+          Measures.Load.COMPUTING,
+          ticks.get(0) + ticks.get(1),
+          Measures.Load.KERNEL,
+          ticks.get(2) + ticks.get(5) + ticks.get(6),
+          Measures.Load.DISK,
+          ticks.get(4),
+          Measures.Load.IDLE,
+          ticks.get(3) + ticks.get(4),
+          Measures.Load.WITHHELD,
+          ticks.get(7));
     } catch (IOException noProc) {
       return Map.of();
     }

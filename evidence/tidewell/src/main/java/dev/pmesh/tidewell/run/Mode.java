@@ -1,6 +1,5 @@
 package dev.pmesh.tidewell.run;
 
-import org.apache.kafka.clients.admin.Admin;
 import dev.pmesh.checker.Findings;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.judge.Answer;
@@ -19,10 +18,12 @@ interface Mode {
   /** Returns once there is a policy. */
   default void establish() {}
 
-  /** Returns once the choices from before the run are in force, so that services start with them. */
- default void importChoices() throws IOException {}
+  /**
+   * Returns once the choices from before the run are in force, so that services start with them.
+   */
+  default void importChoices() throws IOException {}
 
- /** Who labels the loaded rows. */
+  /** Who labels the loaded rows. */
   default ShardLoader.@Nullable Admin loader() {
     return null;
   }

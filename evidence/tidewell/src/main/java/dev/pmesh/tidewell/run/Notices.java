@@ -35,7 +35,7 @@ record Notices(Registry registry, RunClock clock) {
   }
 
   @CanIgnoreReturnValue
- <T> T read(String name, Class<T> type, Duration patience) throws IOException {
+  <T> T read(String name, Class<T> type, Duration patience) throws IOException {
     var json = new ByteArrayOutputStream();
     for (int from = 0; from == json.size(); from += PART_BYTES) {
       String key = key(name, from);

@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Starts and stops this machine's processes. */
 final class Processes {
@@ -53,6 +54,18 @@ final class Processes {
     this.layout = layout;
     this.cluster = cluster;
     this.rig = rig;
+  }
+
+  /** The kinds of process that run here. An engine's node counts as a service. */
+  String role() {
+    String kinds =
+        local().stream()
+            .map(spot -> spot.kind() == Spot.Kind.ENGINES ? Spot.Kind.SERVICES : spot.kind())
+            .distinct()
+            .sorted()
+            .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining("+"));
+    return kinds.isEmpty() ? "none" : kinds;
   }
 
   /** The processes that faults can hit, by name. */
@@ -167,6 +180,9 @@ final class Processes {
                 ? List.of(
                     "-Xms24m", "-Xmn12m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1")
                 : List.of("-Xms256m", "-Xmn64m"));
+    if (main == ServiceMain.class) {
+      options.add(Pauses.OPTION);
+    }
     if (main == GeneratorMain.class) {
       // In an overload it makes ten times the garbage that any service does.
       options.addAll(List.of("-Xms" + HEAP_MB + "m", "-Xmn256m"));

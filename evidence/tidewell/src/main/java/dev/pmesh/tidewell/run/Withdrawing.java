@@ -1,6 +1,5 @@
 package dev.pmesh.tidewell.run;
 
-import java.util.stream.Stream;
 import com.google.common.math.Quantiles;
 import dev.pmesh.checker.History;
 import dev.pmesh.policy.Choice;
@@ -23,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Plays the members who withdraw their consent. None waits for another's answer. */
@@ -38,7 +37,8 @@ final class Withdrawing {
   private final ConsentClient consent;
 
   /** What some members chose together, from its sending to its acknowledgement. */
-  record Chosen(List<Integer> members, List<String> purposes, Choice.Action action, long from, long to) {
+  record Chosen(
+      List<Integer> members, List<String> purposes, Choice.Action action, long from, long to) {
     void record(History history) {
       for (int member : members) {
         purposes.forEach(p -> history.chose(member, p, action == Choice.Action.GRANT, from, to));
@@ -102,7 +102,8 @@ final class Withdrawing {
         if (members.isEmpty()) {
           continue;
         }
-        Runnable withdraw = () -> chosen.add(choose(members, wave.purposes(), Choice.Action.WITHDRAW));
+        Runnable withdraw =
+            () -> chosen.add(choose(members, wave.purposes(), Choice.Action.WITHDRAW));
         Runnable grant = () -> chosen.add(choose(members, wave.purposes(), Choice.Action.GRANT));
         var group = CompletableFuture.runAsync(withdraw, at(start, at));
         double back = at + wave.grantAfter();
@@ -112,7 +113,8 @@ final class Withdrawing {
                 : group);
       }
     }
-    return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new)).thenApply(done -> List.copyOf(chosen));
+    return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> List.copyOf(chosen));
   }
 
   private Executor at(long start, double second) {
@@ -145,7 +147,10 @@ final class Withdrawing {
   }
 
   static String describe(List<Chosen> all) {
-    List<Long> waits = all.stream().flatMap(some -> some.members.stream().map(member -> some.to - some.from)).toList();
+    List<Long> waits =
+        all.stream()
+            .flatMap(some -> some.members.stream().map(member -> some.to - some.from))
+            .toList();
     if (waits.isEmpty()) {
       return "no member has chosen";
     }

@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.service;
 
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.tidewell.meter.Count;
+import dev.pmesh.tidewell.meter.Part;
 import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.RunClock;
@@ -84,14 +85,23 @@ final class Batches implements Platform.Subscriber {
     Cause cause = events.get(0).cause().consumedBy(flow.id(), actors);
     double second = events.get(0).second();
     last.second = second;
+    long began = setting.now();
     Work work =
-        new Work(
-            setting.platform().current(), cause, second, setting.now() + DEADLINE_MICROS, truth);
+        new Work(setting.platform().current(), cause, second, began + DEADLINE_MICROS, truth);
     setting.recorder().received(work, flow.topic(), truth, from);
     setting.recorder().reached(work, flow.service(), actors, from);
     Ranking.compute(setting.service().cpuMicros(), cause.seed());
     Outcome outcome = interpreter.runBelow(flow.root(), work, cause.seed()).join();
     last.end = setting.now();
+    setting.meter().time(second, Part.CONSUMER, flow.name(), Wait.BATCH, last.end - began);
+    setting
+        .meter()
+        .time(
+            second,
+            Part.CONSUMER,
+            flow.name(),
+            Wait.EMIT_TO_SINK,
+            last.end - events.get(0).sentAt());
     if (outcome == Outcome.FAILED) {
       throw new IllegalStateException("a step of " + flow.name() + " failed");
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.tidewell.meter.Count;
+import dev.pmesh.tidewell.meter.Part;
 import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.PolicyText;
@@ -168,7 +169,9 @@ final class Emits {
         return;
       }
       if (seed % Interpreter.TIME_ONE_IN == 0) {
-        setting.meter().time(work.second, Wait.EMIT, setting.now() - event.sentAt());
+        long took = setting.now() - event.sentAt();
+        setting.meter().time(work.second, Wait.EMIT, took);
+        setting.meter().time(work.second, Part.QUEUE, queue, Wait.EMIT, took);
       }
       all.ended(
           error == null

@@ -5,6 +5,8 @@ import dev.pmesh.checker.Provenance;
 import dev.pmesh.pipeline.Row;
 import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.tidewell.meter.Count;
+import dev.pmesh.tidewell.meter.Part;
+import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.platform.RowLabels;
 import dev.pmesh.tidewell.store.Sql;
 import dev.pmesh.tidewell.traffic.Draws;
@@ -80,8 +82,26 @@ final class Rows implements Interpreter.Hop {
 
   private CompletableFuture<Outcome> runOnShard(
       Step step, Table table, Work work, long seed, List<Integer> members) {
-    SqlClient client = client(setting.plan().shardOf(table.name(), members.get(0)));
+    int shard = setting.plan().shardOf(table.name(), members.get(0));
     long from = setting.now();
+    CompletableFuture<Outcome> outcome =
+        visit(client(shard), step, table, work, seed, members, from);
+    if (seed % Interpreter.TIME_ONE_IN != 0) {
+      return outcome;
+    }
+    Wait wait = step.op() == Step.Op.READ ? Wait.READ : Wait.WRITE;
+    return outcome.whenComplete(
+        (o, e) -> setting.meter().time(work.second, Part.SHARD, shard, wait, setting.now() - from));
+  }
+
+  private CompletableFuture<Outcome> visit(
+      SqlClient client,
+      Step step,
+      Table table,
+      Work work,
+      long seed,
+      List<Integer> members,
+      long from) {
     if (from > work.deadline) {
       return CompletableFuture.completedFuture(
           setting

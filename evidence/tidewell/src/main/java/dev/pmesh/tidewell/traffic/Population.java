@@ -1,26 +1,26 @@
 package dev.pmesh.tidewell.traffic;
 
-import java.util.Map;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.Workload.Hot;
 import dev.pmesh.tidewell.workload.Workload.Origin;
 import dev.pmesh.tidewell.workload.Workload.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Tidewell's members: who acts, who is looked at, and which categories each one has. */
 public final class Population {
   private final Workload.Members members;
   private final long seed;
- private final Map<String, Double> withdrawn;
+  private final Map<String, Double> withdrawn;
   private final Zipf actors;
   private final Zipf targets;
 
   public Population(Workload workload) {
     members = workload.members();
     seed = workload.seed();
- withdrawn = workload.alreadyWithdrawn();
+    withdrawn = workload.alreadyWithdrawn();
     actors = new Zipf(members.count(), members.actorZipf());
     targets = new Zipf(members.count(), members.targetZipf());
   }

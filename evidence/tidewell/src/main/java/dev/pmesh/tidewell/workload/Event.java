@@ -1,8 +1,8 @@
 package dev.pmesh.tidewell.workload;
 
-import java.util.Map;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** An entry of the timeline. */
 public sealed interface Event {
@@ -31,10 +31,15 @@ public sealed interface Event {
    * Members who withdraw their consent to some purposes, at a steady rate.
    *
    * @param grantAfter the seconds after which each grants it again
- * @param already for some of the purposes, the share of members who withdrew before the run
- */
+   * @param already for some of the purposes, the share of members who withdrew before the run
+   */
   record Withdrawals(
-      double at, double lasts, double perSecond, List<String> purposes, double grantAfter, Map<String, Double> already)
+      double at,
+      double lasts,
+      double perSecond,
+      List<String> purposes,
+      double grantAfter,
+      Map<String, Double> already)
       implements Event {}
 
   /** One request by the first hot member. */

@@ -9,7 +9,8 @@ package dev.pmesh.tidewell.workload;
  * @param allowAll whether every category allows every purpose, so that nothing is blocked
  * @param consent whether ads and training need consent, from which some have withdrawn and more do
  */
-public record Shaping(double scale, double seconds, boolean faults, boolean allowAll, boolean consent) {
+public record Shaping(
+    double scale, double seconds, boolean faults, boolean allowAll, boolean consent) {
   /** The file as it is written. */
   public static final Shaping NONE = new Shaping(1, 0, true, false);
 

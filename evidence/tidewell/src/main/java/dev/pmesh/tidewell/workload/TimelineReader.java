@@ -1,14 +1,14 @@
 package dev.pmesh.tidewell.workload;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.pmesh.tidewell.workload.Event.Change;
 import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Names.Kind;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -55,18 +55,23 @@ final class TimelineReader {
     }
     List<String> named = purposes.list(purpose -> names.resolve(Kind.PURPOSE, purpose));
     Map<String, Double> already = new HashMap<>();
-    entry.get("already").entries().forEach(
-        (purpose, share) -> {
-          Field name = share.withText(purpose);
-          name.among(purposes.list(Field::text), "purpose of this withdrawal");
-          already.put(names.resolve(Kind.PURPOSE, name), share.number(0, 1));
-        });
+    entry
+        .get("already")
+        .entries()
+        .forEach(
+            (purpose, share) -> {
+              Field name = share.withText(purpose);
+              name.among(purposes.list(Field::text), "purpose of this withdrawal");
+              already.put(names.resolve(Kind.PURPOSE, name), share.number(0, 1));
+            });
     Field back = entry.get("grant_after_s");
     return new Event.Withdrawals(
         at,
         time.applyAsDouble(entry.get("for_s")),
         entry.get("per_s").number(0, 100_000),
-        named, back.present() ? time.applyAsDouble(back) : Double.POSITIVE_INFINITY, already);
+        named,
+        back.present() ? time.applyAsDouble(back) : Double.POSITIVE_INFINITY,
+        already);
   }
 
   private Change change(Field entry, double at) {

@@ -1,9 +1,9 @@
 package dev.pmesh.tidewell.workload;
 
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A checked and scaled workload file. Services, tables, topics and sinks have distinct names, and
@@ -50,7 +50,8 @@ public record Workload(
   /** For some purposes, the share of members who have withdrawn before the run. */
   public Map<String, Double> alreadyWithdrawn() {
     Map<String, Double> shares = new TreeMap<>();
-    timeline(Event.Withdrawals.class).forEach(wave -> wave.already().forEach((p, share) -> shares.merge(p, share, Math::max)));
+    timeline(Event.Withdrawals.class)
+        .forEach(wave -> wave.already().forEach((p, share) -> shares.merge(p, share, Math::max)));
     return shares;
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.workload;
 
+import com.google.common.collect.ImmutableMap;
 import dev.pmesh.tidewell.workload.Names.Kind;
 import dev.pmesh.tidewell.workload.Workload.Hot;
 import dev.pmesh.tidewell.workload.Workload.Members;
@@ -28,7 +29,8 @@ final class WorkloadReader {
   /** PostgreSQL returns at most 1,664 columns, and a query selects two from each table. */
   private static final int MAX_WIDTH = 800;
 
-  private static final ImmutableMap<String, Double> WITHDRAWN = ImmutableMap.of("ads", 0.15, "training", 0.1);
+  private static final ImmutableMap<String, Double> WITHDRAWN =
+      ImmutableMap.of("ads", 0.15, "training", 0.1);
   private static final double WITHDRAWALS_A_SECOND = 100;
 
   private final Field file;
@@ -67,7 +69,8 @@ final class WorkloadReader {
     Map<String, String> sinks = section(Kind.SINK, file.get("sinks"), (name, s) -> purpose(s));
     Warehouse warehouse = warehouse();
     readFlows(warehouse);
-    List<Event> timeline = new ArrayList<>(new TimelineReader(names, flows, this::time).read(file.get("timeline")));
+    List<Event> timeline =
+        new ArrayList<>(new TimelineReader(names, flows, this::time).read(file.get("timeline")));
     if (shaping.consent()) {
       timeline.add(0, withdrawals(purposes));
     }
@@ -97,7 +100,8 @@ final class WorkloadReader {
     if (!purposes.containsAll(optOut)) {
       throw file.get("policy").get("purposes").error("--consent needs the purposes " + optOut);
     }
-    return new Event.Withdrawals(0, duration, WITHDRAWALS_A_SECOND, optOut, Double.POSITIVE_INFINITY, WITHDRAWN);
+    return new Event.Withdrawals(
+        0, duration, WITHDRAWALS_A_SECOND, optOut, Double.POSITIVE_INFINITY, WITHDRAWN);
   }
 
   private boolean happens(Event event) {

@@ -54,10 +54,10 @@ class StarvingTest {
 
   private static double shareStopped(long pid) throws IOException, InterruptedException {
     int stopped = 0;
-    for (int sample = 0; sample < 500; sample++, Thread.sleep(4)) {
+    for (int sample = 0; sample < 1000; sample++, Thread.sleep(4)) {
       stopped += isStopped(pid) ? 1 : 0;
     }
-    return stopped / 500.0;
+    return stopped / 1000.0;
   }
 
   private static boolean isStopped(long pid) throws IOException {

@@ -10,6 +10,7 @@ import dev.pmesh.tidewell.meter.Readings;
 import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.plan.Json;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +40,8 @@ class MeasuresTest {
     completeOneEachMillisecondUpTo(100, 12);
 
     byte[] stored = Json.MAPPER.writeValueAsBytes(meter.readings());
-    Readings twice = Json.MAPPER.readValue(stored, Readings.class).plus(meter.readings());
+    Readings twice =
+        Readings.sum(List.of(Json.MAPPER.readValue(stored, Readings.class), meter.readings()));
 
     assertThat(twice.whole().histogram(Wait.REQUEST).getTotalCount()).isEqualTo(220);
     assertThat(twice.windows().get("steady").count(Count.COMPLETED)).isEqualTo(20);

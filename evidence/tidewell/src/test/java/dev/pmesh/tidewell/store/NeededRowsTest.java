@@ -62,9 +62,10 @@ class NeededRowsTest {
 
     long all = RowsFile.write(rows, file, workload, plan);
 
+    assertThat(all).isGreaterThan(5000);
     for (int shard = 0; shard < shape.shards(); shard++) {
       var own = RowsFile.read(rows, workload, plan, shard);
-      assertThat(own).isNotEmpty().isEqualTo(NeededRows.of(workload, plan, shard));
+      assertThat(own).isEqualTo(NeededRows.of(workload, plan, shard));
       all -= own.values().stream().mapToLong(RoaringBitmap::getLongCardinality).sum();
     }
     assertThat(all).isZero();

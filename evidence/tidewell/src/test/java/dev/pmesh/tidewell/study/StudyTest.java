@@ -188,7 +188,8 @@ class StudyTest {
         s.faults(),
         0,
         true,
-        List.of());
+        List.of(),
+        null);
   }
 
   private static Comparison.Line tax(Turns turns, Share first, Share second) {
@@ -250,6 +251,7 @@ class StudyTest {
         List.of(),
         0,
         true,
-        List.of());
+        List.of(),
+        null);
   }
 }

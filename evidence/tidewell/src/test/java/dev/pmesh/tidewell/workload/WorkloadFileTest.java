@@ -1,16 +1,16 @@
 package dev.pmesh.tidewell.workload;
 
-import java.util.stream.IntStream;
-import dev.pmesh.tidewell.traffic.Population;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import dev.pmesh.tidewell.Workloads;
+import dev.pmesh.tidewell.traffic.Population;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,7 +91,8 @@ class WorkloadFileTest {
         .map(members -> Math.round(members / 1000.0))
         .containsExactly(15L, 10L, 0L);
     Path other = demoWith("\"training\"", "\"learning\"");
-    assertThatThrownBy(() -> WorkloadFile.read(other, consent)).hasMessageContaining("--consent needs the purposes [ads, training]");
+    assertThatThrownBy(() -> WorkloadFile.read(other, consent))
+        .hasMessageContaining("--consent needs the purposes [ads, training]");
   }
 
   @Test
