@@ -1,6 +1,5 @@
 package dev.pmesh.jdbc.internal.guard.plan;
 
-
 import dev.pmesh.jdbc.internal.store.Copies;
 import dev.pmesh.jdbc.internal.store.Copies.Link;
 import dev.pmesh.jdbc.internal.store.Copies.Tie;
