@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * the application's code sees it.
  */
 final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
-  private static final String ENTERED = InputLabels.class.getName();
-
-  /** The sources that a request has been judged by, whether or not it had their fields. */
-  private record Judged(Set<Source> sources) {}
-
   private final Enforcer enforcer;
 
   InputLabels(Enforcer enforcer) {
@@ -50,20 +45,23 @@ final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
     try {
       RequestSources all = under(enforcer.boundary().policy());
       String method = sent.request().getMethod();
-      Set<Source> sources = new LinkedHashSet<>();
+      Set<Source> there = new LinkedHashSet<>();
       boolean listed = true;
       for (String path : sent.paths()) {
-        List<Source> there = all.at(path);
-        sources.addAll(there);
-        listed &= there.stream().anyMatch(source -> source.lists(method));
+        List<Source> sources = all.at(path);
+        there.addAll(sources);
+        listed &= !fromThePublic || lists(sources, method) || lists(sources, sent.meantMethod());
       }
-      if (fromThePublic && !listed) {
+      if (!listed) {
         // The audit gets the method only. A path may hold data.
         caller.receiveUnlabelled(zone, RequestSources.UNLISTED, method).orThrow();
       }
-      if (!sources.isEmpty()) {
-        enter(sources, sent, zone);
+      for (Source source : there) {
+        if ((source.isFor(method) || sent.mayChangeMethod()) && sent.mayHave(source)) {
+          enter(source, sent, zone);
+        }
       }
+      sent.ofReferrers(all).forEach(source -> enter(source, sent, zone));
       return null;
     } catch (FlowException denied) {
       return denied;
@@ -78,24 +76,18 @@ final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
     }
   }
 
-  private void enter(Set<Source> sources, RequestInput sent, Zone zone) {
-    HttpServletRequest request = sent.request();
-    Judged judged =
-        request.getAttribute(ENTERED) instanceof Judged earlier
-            ? earlier
-            : new Judged(new LinkedHashSet<>());
-    // The member whom the caller named. A caller that is nobody's does not make its input so.
-    Label whose = zone.label().subjects().equals(Subjects.NOBODY) ? Label.PUBLIC : zone.label();
-    for (Source source : sources) {
-      if (!judged.sources().contains(source)
-          && (source.isFor(request.getMethod()) || sent.mayChangeMethod())
-          && sent.mayHave(source)) {
-        try (Scope scope = zone.bind()) {
-          enforcer.enter(source.route(), whose).close();
-        }
+  private static boolean lists(List<Source> sources, String method) {
+    return sources.stream().anyMatch(source -> source.lists(method));
+  }
+
+  private void enter(Source source, RequestInput sent, Zone zone) {
+    if (!sent.entered().contains(source)) {
+      // The member whom the caller named. A caller that is nobody's does not make its input so.
+      Label whose = zone.label().subjects().equals(Subjects.NOBODY) ? Label.PUBLIC : zone.label();
+      try (Scope scope = zone.bind()) {
+        enforcer.enter(source.route(), whose).close();
       }
-      judged.sources().add(source);
+      sent.entered().add(source);
     }
-    request.setAttribute(ENTERED, judged);
   }
 }

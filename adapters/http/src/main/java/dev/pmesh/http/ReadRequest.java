@@ -25,10 +25,21 @@ final class ReadRequest extends HttpServletRequestWrapper {
   private @Nullable IOException failure;
   private @Nullable Parameters form;
 
-  /** A failure to read is thrown to whoever reads the body next. */
-  ReadRequest(HttpServletRequest container, int length, boolean isForm) {
+  /**
+   * The same request, unread, if the container would refuse its form as too long. A failure to read
+   * is thrown to whoever reads the body next.
+   */
+  static HttpServletRequest of(HttpServletRequest container, int length, boolean isForm) {
+    boolean postedForm = isForm && container.getMethod().equals("POST");
+    int limit = TomcatConnections.connector(container).getMaxPostSize();
+    return postedForm && limit >= 0 && length > limit
+        ? container
+        : new ReadRequest(container, length, postedForm);
+  }
+
+  private ReadRequest(HttpServletRequest container, int length, boolean postedForm) {
     super(container);
-    postedForm = isForm && container.getMethod().equals("POST");
+    this.postedForm = postedForm;
     body = read(length);
     unread = new ByteArrayInputStream(body);
   }
@@ -103,6 +114,7 @@ final class ReadRequest extends HttpServletRequestWrapper {
     if (form == null) {
       String encoding = getCharacterEncoding();
       Parameters parsed = new Parameters();
+      parsed.setLimit(TomcatConnections.connector(this).getMaxParameterCount());
       parsed.setCharset(encoding == null ? ISO_8859_1 : Charset.forName(encoding));
       // Tomcat's parser decodes in place.
       parsed.processParameters(body.clone(), 0, body.length);

@@ -5,6 +5,7 @@ import jakarta.servlet.ServletRequestWrapper;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import java.lang.reflect.Field;
+import org.apache.catalina.connector.Connector;
 import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.RequestFacade;
 import org.apache.catalina.connector.Response;
@@ -22,7 +23,7 @@ final class TomcatConnections {
    * of HTTP/2.
    */
   static void close(ServletRequest request) {
-    var coyote = coyote(request);
+    var coyote = tomcats(request).getCoyoteRequest();
     Object processor = read(org.apache.coyote.Request.class, "hook", coyote);
     var socket = (SocketWrapperBase<?>) read(AbstractProcessor.class, "socketWrapper", processor);
     coyote.action(ActionCode.CLOSE_NOW, null);
@@ -31,17 +32,22 @@ final class TomcatConnections {
 
   /** Whether a request has a body. Asking its stream would keep a form unparsed. */
   static boolean hasBody(ServletRequest request) {
-    var coyote = coyote(request);
+    var coyote = tomcats(request).getCoyoteRequest();
     return coyote.getBytesRead() > 0 || !coyote.isFinished();
   }
 
-  private static org.apache.coyote.Request coyote(ServletRequest request) {
+  /** The one that a request came by, which has the limits on forms. */
+  static Connector connector(ServletRequest request) {
+    return tomcats(request).getConnector();
+  }
+
+  private static Request tomcats(ServletRequest request) {
     if (request instanceof ServletRequestWrapper wrapper) {
-      return coyote(wrapper.getRequest());
+      return tomcats(wrapper.getRequest());
     }
-    return request instanceof Request tomcats
-        ? tomcats.getCoyoteRequest()
-        : coyote((Request) read(RequestFacade.class, "request", request));
+    return request instanceof Request own
+        ? own
+        : (Request) read(RequestFacade.class, "request", request);
   }
 
   /**

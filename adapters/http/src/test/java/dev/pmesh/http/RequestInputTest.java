@@ -52,6 +52,10 @@ class RequestInputTest {
         "route:GET /calls/{number}/**": [phone]
         route:/static/**: []
         route:/pass-on/*: []
+        route:GET /**/*.css: []
+        "route:GET /{id:[0-9]+}": []
+        "route:DELETE /pets/{id}": []
+        "route:/owners#nick": [name]
         route:elsewhere /theirs: []
         route:web get /ours: []
         "route:/**#home_phone": [phone]
@@ -107,6 +111,8 @@ class RequestInputTest {
         case "/pass-on/forward" -> in.getRequestDispatcher("/calls/1").forward(in, out);
         case "/pass-on/include" -> in.getRequestDispatcher("/calls/1").include(in, out);
         case "/pass-on/later" -> in.startAsync().dispatch("/calls/1");
+        case "/pass-on/555" -> in.getRequestDispatcher("/view?homePhone=555").forward(in, out);
+        case "/pass-on/owners" -> in.getRequestDispatcher("/owners?page=2").forward(in, out);
         default -> in.getRequestDispatcher("/a/view").forward(in, out);
       }
     } catch (ServletException e) {
@@ -124,6 +130,7 @@ class RequestInputTest {
     assertThat(ask("GET /calls/555")).isEqualTo("[phone]");
     assertThat(ask("GET /calls/555/a/b")).isEqualTo("[phone]");
     assertThat(ask("GET /static/a/b.css")).isEqualTo("[]");
+    assertThat(ask("GET /a/b.CSS")).isEqualTo("[]");
     assertThat(ask("GET /ours")).isEqualTo("[]");
     assertThat(ask("HEAD /owners")).isEmpty();
   }
@@ -131,7 +138,14 @@ class RequestInputTest {
   @Test
   void thePublicIsBlockedAtAPathOrMethodThatNobodyListed() throws Exception {
     List<String> unlisted =
-        List.of("POST /v2/owners", "PUT /owners", "GET /sikh", "GET /theirs", "GET /");
+        List.of(
+            "POST /v2/owners",
+            "PUT /owners",
+            "GET /sikh",
+            "GET /theirs",
+            "GET /",
+            "GET /a/b.css/c",
+            "POST /pets/1");
     for (String request : unlisted) {
       assertThat(ask(request)).as(request).isEqualTo("403");
     }
@@ -175,18 +189,47 @@ class RequestInputTest {
 
   @Test
   void aRequestThatIsPassedOnGainsTheSourcesOfItsNewPath() throws Exception {
-    for (String how : List.of("forward", "include", "later")) {
+    for (String how : List.of("forward", "include", "later", "555")) {
       assertThat(ask("GET /pass-on/" + how)).as(how).isEqualTo("[phone]");
     }
     assertThat(ask("GET /pass-on/to-a-view")).isEqualTo("[]");
+    assertThat(ask("GET /pass-on/owners?nick=ann")).isEqualTo("[name]");
+    assertThat(send("PUT /pass-on/owners", JSON, "{\"nick\": 1}")).isEqualTo("[name]");
+    assertThat(send("PUT /pass-on/owners", JSON, "{\"pet\": 1}")).isEqualTo("[]");
+  }
+
+  @Test
+  void theAddressOfTheReferringPageKeepsItsSources() throws Exception {
+    String picture = "GET /static/a.png";
+    assertThat(ask(picture, "Referer", "https://a:1/calls/555")).isEqualTo("[phone]");
+    assertThat(ask(picture, "Referer", "https://a/owners?nick=ann")).contains("name");
+    assertThat(ask(picture, "Referer", "https://a/owners?page=2")).isEqualTo("[]");
+    assertThat(ask(picture, "Referer", "https://a/owners")).isEqualTo("[]");
+  }
+
+  @Test
+  void aPreflightAndAFormsHiddenMethodReachWhatIsListed() throws Exception {
+    String asks = "Access-Control-Request-Method";
+    assertThat(ask("OPTIONS /pets/1", asks, "DELETE")).isEqualTo("[]");
+    assertThat(ask("OPTIONS /calls/555", asks, "GET")).isEqualTo("[phone]");
+    assertThat(ask("OPTIONS /pets/1", asks, "PUT")).isEqualTo("403");
+    assertThat(send("POST /pets/1", FORM, "a=1&_method=delete")).isEqualTo("[]");
+    assertThat(send("POST /pets/1", FORM, "a=1")).isEqualTo("403");
+  }
+
+  @Test
+  void theContainersLimitsOnAFormStillHold() throws Exception {
+    assertThat(send("POST /owners/7", FORM, "n=1" + "&m=".repeat(12_000), "Echo", "form"))
+        .doesNotContain("[n, m]");
   }
 
   @Test
   void aFieldLabelsOnlyTheRequestsThatHaveIt() throws Exception {
     String change = "PATCH /owners/7";
     assertThat(send(change, JSON, "{\"pet\": \"Rex\", \"phone_home\": 1}")).isEqualTo("[]");
-    assertThat(send(change, FORM, "pet=Rex")).isEqualTo("[]");
-    assertThat(ask("GET /owners?page=2", "Cookie", "theme=dark")).isEqualTo("[]");
+    assertThat(send(change, JSON, "\uFEFF{}")).isEqualTo("[]");
+    assertThat(send(change, FORM + ";", "pet=Rex")).isEqualTo("[]");
+    assertThat(ask("GET /owners?page=2", "Cookie", "offer=50%; who=zo%EB")).isEqualTo("[]");
     for (String json :
         List.of(
             "{\"home_phone\": 555}",
@@ -215,9 +258,9 @@ class RequestInputTest {
     assertThat(send(change, JSON, pet + " ".repeat(1 << 20))).isEqualTo("[phone]");
     assertThat(send(change, JSON, pet, "Content-Encoding", "gzip")).isEqualTo("[phone]");
     assertThat(send(change, Web.lazily(1, i -> pet), "Content-Type", JSON)).isEqualTo("[phone]");
-    BodyPublisher wide = BodyPublishers.ofString(pet, UTF_16);
+    assertThat(send(change, FORM + ";charset=UTF-16", "homePhone=555")).isEqualTo("[phone]");
+    BodyPublisher wide = BodyPublishers.ofString("{\"homePhone\": 1}", UTF_16);
     assertThat(send(change, wide, "Content-Type", JSON)).isEqualTo("[phone]");
-    assertThat(send(change, wide, "Content-Type", JSON + ";charset=UTF-16")).isEqualTo("[]");
   }
 
   @Test

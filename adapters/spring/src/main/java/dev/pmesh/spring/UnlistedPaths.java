@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.policy.RequestSources;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -18,6 +19,9 @@ import org.springframework.web.servlet.mvc.method.RequestMappingInfoHandlerMappi
  */
 final class UnlistedPaths implements SmartInitializingSingleton {
   private static final Logger log = LoggerFactory.getLogger(UnlistedPaths.class);
+
+  /** A variable's regular expression, which a source cannot have. */
+  private static final Pattern CONSTRAINT = Pattern.compile("(\\{\\w+):(?:[^{}]|\\{[^{}]*})*}");
 
   private final Enforcer enforcer;
   private final ApplicationContext context;
@@ -47,7 +51,8 @@ final class UnlistedPaths implements SmartInitializingSingleton {
       for (RequestMappingInfo mapping : mappings.getHandlerMethods().keySet()) {
         Set<RequestMethod> methods = mapping.getMethodsCondition().getMethods();
         for (String pattern : mapping.getPatternValues()) {
-          String path = (base + "/" + pattern).replaceAll("/+", "/");
+          String path =
+              (base + "/" + CONSTRAINT.matcher(pattern).replaceAll("$1}")).replaceAll("/+", "/");
           for (String method : methods.isEmpty() ? Set.of("") : names(methods)) {
             if (sources.at(path).stream().noneMatch(source -> source.lists(method))) {
               lines.add("  \"route:%s\": []".formatted((method + " " + path).strip()));

@@ -24,6 +24,8 @@ public final class RequestSources {
       Pattern.compile(
           "route:(?:(?<service>[^ /]+) +)??(?:(?<method>(?i:GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS|TRACE|QUERY)) +)?"
               + "(?<path>/[^#]*)(?:#(?<field>.+))?");
+  private static final Pattern CONSTRAINED = Pattern.compile("\\{[^{}]*:");
+  private static final Pattern VARIABLE = Pattern.compile("\\{(?:[^{}]|\\{[^{}]*})*}|\\*");
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}_-]+");
 
   /**
@@ -41,9 +43,12 @@ public final class RequestSources {
           || (method.equals("GET") && requested.equals("HEAD"));
     }
 
-    /** Whether it lets a request with this method in. A field's source lists no path. */
+    /**
+     * Whether it lets a request with this method in. A field's source lists no path, nor does one
+     * with a regular expression, which is not checked.
+     */
     public boolean lists(String requested) {
-      return field.isEmpty() && isFor(requested);
+      return field.isEmpty() && isFor(requested) && !CONSTRAINED.matcher(route).find();
     }
 
     /** Whether it labels a request that has these words. */
@@ -105,7 +110,10 @@ public final class RequestSources {
   private static final class Node {
     private final Map<String, Node> named = new HashMap<>();
     private final List<Source> here = new ArrayList<>();
-    private @Nullable Node anyOne;
+
+    /** By the texts before, between and after a segment's variables. */
+    private final Map<List<String>, Node> varying = new HashMap<>();
+
     private @Nullable Node anyNumber;
 
     void add(List<String> path, Source source) {
@@ -121,11 +129,19 @@ public final class RequestSources {
         anyNumber = anyNumber == null ? new Node() : anyNumber;
         return anyNumber;
       }
-      if (segment.contains("{") || segment.contains(Names.STAR)) {
-        anyOne = anyOne == null ? new Node() : anyOne;
-        return anyOne;
+      List<String> fixed = List.of(VARIABLE.split(segment, -1));
+      return fixed.size() > 1
+          ? varying.computeIfAbsent(fixed, first -> new Node())
+          : named.computeIfAbsent(segment, first -> new Node());
+    }
+
+    private static boolean fits(List<String> fixed, String segment) {
+      int at = segment.startsWith(fixed.get(0)) ? fixed.get(0).length() : -1;
+      for (int i = 1; i < fixed.size() - 1 && at >= 0; i++) {
+        int found = segment.indexOf(fixed.get(i), at);
+        at = found < 0 ? -1 : found + fixed.get(i).length();
       }
-      return named.computeIfAbsent(segment, first -> new Node());
+      return at >= 0 && segment.substring(at).endsWith(fixed.get(fixed.size() - 1));
     }
 
     /** Follows all branches at once, so that no path makes it go back. */
@@ -140,9 +156,12 @@ public final class RequestSources {
           if (exact != null) {
             exact.reach(next, open);
           }
-          if (node.anyOne != null) {
-            node.anyOne.reach(next, open);
-          }
+          node.varying.forEach(
+              (fixed, child) -> {
+                if (fits(fixed, segment)) {
+                  child.reach(next, open);
+                }
+              });
         }
         open.stream().filter(node -> !next.contains(node)).forEach(next::add);
         reached = next;
