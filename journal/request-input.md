@@ -24,6 +24,12 @@ A request gets the join of all that match, so no order of rules and no narrower 
 - `_method` can be in a form, which is not read for it. So each POST has the sources of all methods at its path.
 - Forwards, includes, asynchronous dispatches and rewrites are matched again.
 
+An independent tester (a model) found nine holes in the first version within 15 minutes. The worst three:
+
+- Only callers with no enforcer got the sources, as the others bring a label. But a gateway that lists `/api/**` as public brings a wrong one, and that is PetClinic's own shape. Now every caller gets them.
+- Any segment with a star matched every segment, which I took for the safe side. It is for labels, but `/**/*.css: []` then listed every path.
+- A page's address comes back as the `Referer` of its pictures, and so reached the access log. It is matched too.
+
 ## Fields
 
 | Option | Verdict |

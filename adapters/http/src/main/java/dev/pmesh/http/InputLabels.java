@@ -18,8 +18,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a request from a caller with no enforcer the sources of its path and fields, before any of
- * the application's code sees it.
+ * Gives a request the sources of its path and fields, before any of the application's code sees it.
+ * That holds for a service's too, since a gateway may not know what it passes on.
  */
 final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
   private final Enforcer enforcer;
@@ -39,11 +39,11 @@ final class InputLabels extends PerVersion<RequestSources, RuntimeException> {
    * @param fromThePublic nothing else says what such a caller sends, so its path must be listed
    */
   @Nullable FlowException admit(RequestInput sent, Link caller, Zone zone, boolean fromThePublic) {
-    if (!caller.plain()) {
-      return null;
-    }
     try {
       RequestSources all = under(enforcer.boundary().policy());
+      if (all.isEmpty() && !fromThePublic) {
+        return null;
+      }
       String method = sent.request().getMethod();
       Set<Source> there = new LinkedHashSet<>();
       boolean listed = true;

@@ -247,6 +247,7 @@ final class RequestInput {
         && length >= 0
         && length <= MAX_BODY_BYTES
         && request.getHeader(HttpHeaders.CONTENT_ENCODING) == null
+        && request.getHeader(MeshHeaders.FRAMES) == null
         && LIKE_ASCII.matcher(text(request.getCharacterEncoding())).matches()) {
       request = ReadRequest.of(request, (int) length, isForm());
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.RequestSources;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Role;
@@ -39,12 +40,14 @@ class RequestInputTest {
         name: {owner: privacy, allow: ["*"]}
       destinations:
         web: {kind: service, %s}
+        gateway: {kind: service, carrier: true}
         ads: {kind: service, purposes: [ads]}
         browser: {kind: sink, purposes: [care]}
         crm: {kind: sink, purposes: [care]}
       sources:
         browser: []
         crm: []
+        route:proxied: []
         route:GET /owners: []
         route:POST /owners: [phone]
         "route:/owners/{id}": []
@@ -284,6 +287,22 @@ class RequestInputTest {
     assertThat(send("PUT /v2/owners", JSON, "{\"homePhone\": 1}")).isEqualTo("[phone]");
     assertThat(send("PUT /v2/owners", Web.lazily(1, i -> "{}"), "Content-Type", JSON))
         .isEqualTo("[phone]");
+  }
+
+  @Test
+  void whatAGatewayPassesOnAsPublicGainsTheSourcesOfTheServiceBehindIt() throws Exception {
+    server = web.guarded(service, this::handle);
+    Enforcer gateway = mesh.enforcer("gateway");
+    client = WebFixture.client(gateway, "web", server);
+    try (Scope request = gateway.enter("proxied")) {
+      assertThat(send("PUT /v2/owners", JSON, "{\"pet\": 1}", "Echo", "body"))
+          .isEqualTo("[]{\"pet\": 1}");
+      assertThat(send("PUT /v2/owners", JSON, "{\"homePhone\": 1}")).isEqualTo("[phone]");
+    }
+    try (Scope request = gateway.enter("proxied")) {
+      assertThat(send("PUT /v2", Web.lazily(2, i -> "[]"), "Content-Type", JSON, "Echo", "body"))
+          .isEqualTo("[phone][][]");
+    }
   }
 
   @Test

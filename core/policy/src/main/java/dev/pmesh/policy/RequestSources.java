@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +25,9 @@ public final class RequestSources {
       Pattern.compile(
           "route:(?:(?<service>[^ /]+) +)??(?:(?<method>(?i:GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS|TRACE|QUERY)) +)?"
               + "(?<path>/[^#]*)(?:#(?<field>.+))?");
+  private static final Pattern FOR_REQUESTS =
+      Pattern.compile("route:((.* )?/|(GET|POST|PUT|PATCH|DELETE)[ /]).*");
+  private static final Pattern NOT_A_PATH = Pattern.compile("/:|%\\p{XDigit}{2}|\\?(?![^/]*})");
   private static final Pattern CONSTRAINED = Pattern.compile("\\{[^{}]*:");
   private static final Pattern VARIABLE = Pattern.compile("\\{(?:[^{}]|\\{[^{}]*})*}|\\*");
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}_-]+");
@@ -81,6 +85,35 @@ public final class RequestSources {
   /** Whether a source has this form, and so may have stars. */
   static boolean isOne(String name) {
     return NAME.matcher(name).matches();
+  }
+
+  /**
+   * Why a source that looks as if it were for requests would match none of them. A route that code
+   * enters by name may have any name.
+   */
+  public static Optional<String> slip(Policy policy, String name) {
+    if (!FOR_REQUESTS.matcher(name).matches()) {
+      return Optional.empty();
+    }
+    Matcher parts = NAME.matcher(name);
+    if (!parts.matches()) {
+      return Optional.of("a request's source is written route:[SERVICE ][METHOD ]/PATH[#FIELD]");
+    }
+    String service = parts.group("service");
+    if (service != null && policy.destination(service).kind() != Kind.SERVICE) {
+      return Optional.of(Names.quote(service) + " is neither a service nor one method");
+    }
+    return NOT_A_PATH.matcher(parts.group("path")).find()
+        ? Optional.of("write the path decoded, a variable as {name}, and a parameter as #name")
+        : Optional.empty();
+  }
+
+  /** Whether no request of the service has any. */
+  public boolean isEmpty() {
+    return root.here.isEmpty()
+        && root.named.isEmpty()
+        && root.varying.isEmpty()
+        && root.anyNumber == null;
   }
 
   /** The sources of a decoded path, under any method. Case and empty segments do not count. */

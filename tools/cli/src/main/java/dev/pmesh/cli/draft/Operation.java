@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -26,11 +27,6 @@ record Operation(String method, String path, Set<String> fields) {
   static List<Operation> allIn(Path file) throws IOException {
     JsonNode api = read(file);
     checkArgument(api.path("paths").isObject(), "%s has no 'paths', so it is not OpenAPI", file);
-    String base =
-        api.at("/servers/0/url")
-            .asText(api.path("basePath").asText(""))
-            .replaceFirst("^[^/]*(//[^/]*)?", "")
-            .replaceFirst("/+$", "");
     List<Operation> operations = new ArrayList<>();
     for (var path : api.path("paths").properties()) {
       JsonNode item = path.getValue();
@@ -41,12 +37,34 @@ record Operation(String method, String path, Set<String> fields) {
           fields.addFrom(item.path("parameters"));
           fields.addFrom(item.path(method).path("parameters"));
           fields.addFrom(item.path(method).path("requestBody"));
+          JsonNode body = item.path(method).path("requestBody");
+          if (!body.isMissingNode() && !fields.hasProperties(body)) {
+            // A bare value is named only by its path.
+            fields.names().add("the body of " + path.getKey());
+          }
           operations.add(
-              new Operation(method.toUpperCase(Locale.ROOT), base + path.getKey(), fields.names()));
+              new Operation(
+                  method.toUpperCase(Locale.ROOT),
+                  base(item.path(method), item, api) + path.getKey(),
+                  fields.names()));
         }
       }
     }
     return operations;
+  }
+
+  /** The path of the first server of the innermost level that has any. */
+  private static String base(JsonNode operation, JsonNode item, JsonNode api) {
+    String url =
+        Stream.of(operation, item, api)
+            .map(level -> level.at("/servers/0/url"))
+            .filter(JsonNode::isTextual)
+            .findFirst()
+            .orElse(api.path("basePath"))
+            .asText("");
+    return ("/" + url.replaceFirst("^[^/]*//[^/]*", ""))
+        .replaceAll("/+", "/")
+        .replaceFirst("/$", "");
   }
 
   private static JsonNode read(Path file) throws IOException {
@@ -72,6 +90,12 @@ record Operation(String method, String path, Set<String> fields) {
   }
 
   private record Fields(JsonNode api, Set<String> names, Set<String> followed) {
+    boolean hasProperties(JsonNode body) {
+      Fields own = new Fields(api, new TreeSet<>(), new HashSet<>());
+      own.addFrom(body);
+      return !own.names.isEmpty();
+    }
+
     void addFrom(JsonNode node) {
       if (node.path("$ref").isTextual() && followed.add(node.path("$ref").asText())) {
         addFrom(target(api, node.path("$ref").asText()));

@@ -67,6 +67,9 @@ class InitCommandTest {
                   requestBody:
                     content: {application/json: {schema: {$ref: "#/components/schemas/Owner"}}}
                 put: *withOwner
+              /telephone:
+                servers: [{url: old/v0}]
+                put: {requestBody: {content: {text/plain: {schema: {type: string}}}}}
               /by/{faith}:
                 parameters: [{name: faith, in: path}]
                 get: {responses: {"200": {content: {application/json: {schema: {properties: {email: {}}}}}}}}
@@ -90,6 +93,7 @@ class InitCommandTest {
             "route:shop POST /v1/owners []",
             "route:shop PUT /v1/owners []",
             "route:shop /v1/owners#telephone [contact]",
+            "route:shop PUT /old/v0/telephone [contact]",
             "route:shop GET /v1/by/{faith} [religion]");
     assertThat(draft)
         .contains(

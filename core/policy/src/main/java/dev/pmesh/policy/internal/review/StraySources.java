@@ -5,6 +5,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.RequestSources;
 import dev.pmesh.policy.Rule;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,6 +60,18 @@ public final class StraySources {
                   .stores()
                   .forEach((name, columns) -> compare(stock.where().name(name), columns)));
       policy.rules().destinations().forEach(this::compareWithEntry);
+    }
+    sources.stream()
+        .filter(name -> name.startsWith(Qualifier.ROUTE.text()))
+        .forEach(this::noteSlip);
+  }
+
+  private void noteSlip(String route) {
+    Rule.Source rule = policy.rules().sources().find(route).orElseThrow();
+    Optional<String> slip = RequestSources.slip(policy, route);
+    if (slip.isPresent() && restricts(rule) && !rule.absent()) {
+      missing.add(route);
+      causes.put(route, slip.get());
     }
   }
 

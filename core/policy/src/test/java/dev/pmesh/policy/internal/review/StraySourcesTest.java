@@ -52,6 +52,25 @@ class StraySourcesTest {
     return StraySources.ofChange(BEFORE, after, STOCKS, KINDS);
   }
 
+  @Test
+  void aSourceThatCanMatchNoRequestIsCaught() {
+    for (String slip :
+        List.of(
+            "PSOT /x",
+            "POST,PUT /x",
+            "events /x",
+            "POST x",
+            "POST a /x",
+            "/x/:id",
+            "/x?faith",
+            "/%37")) {
+      assertThat(atApply(with("route:" + slip))).as(slip).hasSize(1);
+    }
+    for (String sound : List.of("edit-faith", "post /x/{id}", "/**#faith", "/x/{id:a?}", "/x:do")) {
+      assertThat(atApply(with("route:" + sound))).as(sound).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
