@@ -11,17 +11,20 @@ expressions of a table that has rows, as a migration's are remembered. They coun
 
 **Test.** `FilledColumnsTest.aDefaultThatEnrolmentMetCountsUntilTheColumnHasASource`.
 
-## Fix, for copied texts
+## Tried and dropped: finding copied texts
 
-Enrolment compares the first 1,000 rows of each new table with those of the columns that have more categories. A column of text that shares half of its values with one, and has no source of its own, is refused until it has. `PrefilledColumnsTest` shows it.
-It costs one small query for each table with rows and text. A coincidence costs one line in the policy.
+In 6178876a, enrolment compared the first 1,000 rows of each new table with those of the columns that have more categories. It refused a column of text that shared half of its values with one, until that had a source of its own.
+
+It could not tell which way a value had gone. `AdoptionTest` copies members' public names into a table of sensitive views, and its service then failed every request for a name, even while observing.
+An independent tester (a model) had a public table refused for sharing `active` or `USD` with another. The same tester got a faith past it in an array, in JSON, inside a longer text, and in a copy of 5,000 rows in another order.
+A guess that stops sound services and misses most copies is no fix.
 
 Two stricter rules were weighed. To demand a source for every column would refuse every table under every existing policy, where a table's source speaks for its columns.
 To refuse the columns that `ALTER TABLE` added needs row versions in the catalog, which a dump loses and `SET NOT NULL` changes.
 
 ## Given up: what is gone from the schema
 
-The comparison misses numbers, values that were computed from a faith, rows that lie further on, and a source that is listed after enrolment.
+The first is the only sound one, and would need `policy init` to list each column.
 
 An `UPDATE ... SET x = (SELECT faith ...)`, a program that copies the value, and a member who types the same word into a form all leave the same
 rows and the same catalog. Whatever the guard does for one it does for the others. The only label that is right for all is the join of every source, on every

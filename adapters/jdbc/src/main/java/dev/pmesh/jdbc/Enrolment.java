@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -170,13 +169,6 @@ public final class Enrolment {
     } else {
       Roles.share(operator, OPEN_SCHEMAS);
     }
-    PrefilledColumns.mark(
-        operator,
-        policy,
-        enrolled.stream()
-            .filter(Enrolled::hadRows)
-            .map(Enrolled::table)
-            .collect(Collectors.toSet()));
     followSinks(operator, registry, policy, false);
     return enrolled;
   }
