@@ -69,7 +69,7 @@ A model checked each name against the known issues and its journal page, and tha
 | [erasure-leaves-copies](bugs/erasure-leaves-copies.md) | Open | Partly mended. `ErasedRecordsTest`. |
 | [id-hashes-collide](bugs/id-hashes-collide.md) | Open | Partly mended. `ConsentOpenBugsTest`. |
 | [open-tables-unfenced](bugs/open-tables-unfenced.md) | Open | Partly mended. `OpenAdoptionBugsTest`. |
-| [file-without-attributes](bugs/file-without-attributes.md) | Open | Partly mended. `OpenBugsTest`. |
+| [file-without-attributes](bugs/file-without-attributes.md) | Fixed | `UnstampedLogsTest` |
 | [commit-deadline-by-wall-clock](bugs/commit-deadline-by-wall-clock.md) | Open | Partly mended. `ClocksAndCopiesTest`. |
 | [old-primary-read-after-clock-step](bugs/old-primary-read-after-clock-step.md) | Open | Partly mended. No test under this name. |
 | [both-went-back](bugs/both-went-back.md) | Open | Partly mended. `OpenRollbacksTest`. |

@@ -24,8 +24,6 @@ To refuse the columns that `ALTER TABLE` added needs row versions in the catalog
 
 ## Given up: what is gone from the schema
 
-The first is the only sound one, and would need `policy init` to list each column.
-
 An `UPDATE ... SET x = (SELECT faith ...)`, a program that copies the value, and a member who types the same word into a form all leave the same
 rows and the same catalog. Whatever the guard does for one it does for the others. The only label that is right for all is the join of every source, on every
 column that has rows from before enrolment. That would leave no such table open to anyone. So what old data holds can only be declared, which is what `sources` is for.

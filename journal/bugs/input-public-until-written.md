@@ -11,4 +11,6 @@
 Until the write, the request is the same as one that sends public input and stores nothing. A check at the send treats both alike, and must answer before it knows which it has.
 To label both is to give the route a source, which the policy can do today. To do so for every route, with all that its service may write, would close every request to ads.
 
+Since [a request gets the sources of its path](../request-input.md), and the public is blocked where there is none, this takes a route that the policy wrongly declares to be public.
+
 **Test.** `FlowCountsTest`, expected to fail.
