@@ -44,3 +44,6 @@ It had 270,115 transfers, 25 faults and 190 tightenings, and its worst stall was
 ## With the shipped defaults
 
 With reserves and consent, seed 7103 [passed](../check-of-the-release.md) on a quiet machine, where its worst unexcused stall was 7.9 s. Another seed had 17.2 s at a load of 55. `ShortRunTest` failed again at 160. So the stalls do grow with the load, and this stays open.
+
+At cef6dbc6 it failed once more, with six flows standing still from the first second, for up to 23.9 s unexcused. The load was 130 to 180, the host withheld 16% of the cores, and the services took about 40 s to start, so the faults began before those flows had.
+Jobs with no agent in them took twice their usual time in the same minutes. The new barriers add 2 to 6% to a small service's start.
