@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -37,6 +38,9 @@ public final class Faults {
 
   /** Every machine asks this long before any acts, so that all see the same leader. */
   private static final double ASK_AHEAD_SECONDS = 0.5;
+
+  /** On a loaded fleet, to ask three copies can take seconds. */
+  private static final double FLEET_ASKS_AHEAD_SECONDS = 3;
 
   private final Workload workload;
   private final Layout layout;
@@ -172,16 +176,37 @@ public final class Faults {
         throw new CannotInject(victim.name() + " consumes nothing");
       }
       if (fault.role() == Fault.Role.STORE && fault.op() != Fault.Op.RESTORE) {
-        until(timeOf(victim) - ASK_AHEAD_SECONDS);
         Place place = Objects.requireNonNull(victim.place());
-        return place.equals(
-            primaries.computeIfAbsent(place.group(), shard -> replicas.primary(victim)));
+        return leads(
+            victim,
+            () ->
+                place.equals(
+                    primaries.computeIfAbsent(place.group(), shard -> replicas.primary(victim))));
       }
       if (fault.role() != Fault.Role.POLICY_LEADER) {
         return true;
       }
-      until(fault.at() - ASK_AHEAD_SECONDS);
-      return leader.get().orElseThrow(() -> new CannotInject("no root led")).equals(victim.name());
+      return leads(
+          victim,
+          () ->
+              leader
+                  .get()
+                  .orElseThrow(() -> new CannotInject("no root led"))
+                  .equals(victim.name()));
+    }
+
+    /** Machines ask by themselves, so a late answer may name the successor of another's victim. */
+    private boolean leads(Spot victim, BooleanSupplier ask) {
+      boolean alone = layout.plan().hosts() == 1;
+      until(timeOf(victim) - (alone ? ASK_AHEAD_SECONDS : FLEET_ASKS_AHEAD_SECONDS));
+      boolean leads = ask.getAsBoolean();
+      if (leads
+          && !alone
+          && layout.plan().clock().micros() > start + RunClock.micros(timeOf(victim))) {
+        throw new CannotInject(
+            "that " + victim.name() + " leads was known only after the fault's time");
+      }
+      return leads;
     }
 
     /** A rolling restart is spread over its time, with one turn for each shard. */

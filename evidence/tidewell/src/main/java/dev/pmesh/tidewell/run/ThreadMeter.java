@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 final class ThreadMeter {
   private static final Pattern NUMBERING = Pattern.compile("[-_#.| ]*\\d+[-_#. ]*|[-_#.| ]+$");
 
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{8}");
+
   private final Map<String, List<Child>> children;
   private final NavigableMap<Double, Map<String, Threads>> upTo = new TreeMap<>();
   private Map<Path, Threads> last = Map.of();
@@ -57,6 +59,8 @@ final class ThreadMeter {
           CompilerThreads.isCompiler(own)
               ? "compilers"
               : NUMBERING.matcher(own).replaceAll(" ").strip();
+      // Ratis names its threads by ids.
+      name = ID.matcher(own).lookingAt() ? "raft" : name;
       now.put(thread, new Threads(1, sums[0], sums[1], sums[2]));
       Threads before = last.getOrDefault(thread, new Threads(0, 0, 0, 0));
       since.merge(
