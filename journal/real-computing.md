@@ -12,6 +12,8 @@ Every figure of the main job therefore left out what the agent costs a service's
 `Ranking` makes a candidate for each 320 ns: an object with an array of 16 numbers and a list of three texts. It counts them by city in a hash map, scores them against shared weights and a shared map,
 sorts them in pages of 64, and takes one in 16 to JSON and back with a shared Jackson mapper. It is woven like the rest of the stand-in, and is not under `heap_exempt`.
 
+**It came in ae20ebad, and later speed is compared with that commit.** It still has the barriers of 98179f1a.
+
 ## What it takes
 
 `RankingCost`, one run each on JDK 17 beside other work. These are medians of the thread's CPU time, in µs. Under the agent each call is a labelled request.
@@ -27,3 +29,24 @@ So those barriers make it 18 times as slow, and 30 times on the quick compiler, 
 
 The first size was 250 ns a candidate, which is what the best rounds took. The median round took a third longer, and a run's cores are never that quiet, so the size follows the median.
 In a service the caches are cold as well, so the declared time is if anything too low.
+
+## The main job, before and after
+
+`bench-turns workloads/evening-peak.json --rate 1500 --turns 3 --warmup 40 --drain 10` ran three times at each commit, in turn, on a quiet machine of 32 cores.
+That is a quarter of the usual rate, with a short warm-up, so these figures compare only with each other.
+
+| Runs 1; 2; 3 | 98179f1a: a spin | ae20ebad: real computing |
+| --- | --- | --- |
+| The baseline's CPU a request, µs | 5,740; 5,759; 5,584 | 5,781; 5,873; 5,728 |
+| Guarded | 8,222; 8,273; 8,126 | 11,698; 12,314; 11,913 |
+| CPU ratio | 1.43; 1.44; 1.46 | **2.02; 2.10; 2.08** |
+| The baseline's p99, ms | 40; 38; 38 | 41; 40; 38 |
+| Guarded p99 | 50; 50; 49 | **Over 1% failed, each time** |
+| Guarded median | 19; 19; 19 | 59; 78; 55 |
+| Guarded calls, over the baseline's | 0.995 in each | 0.74; 0.83; 0.78 |
+
+- The baseline's CPU rose by 1 to 3%, so the work is about as large as the spin was.
+- The guarded side made a fifth fewer calls, so its true ratio is worse than it shows.
+- It failed with over 40% of the cores idle. A call's p99 until its handler rose from 4 ms to about 400. Presumably the work holds up an instance's one event loop, whose number is chosen by the declared time.
+
+With those barriers, and a load of 60 to 230 on the machine, every workload's check passed but that of `faults.json`. It kept the promises, but its roots fell behind the timetable and gave no lease at the end, as they had [before](stand-in.md#every-workload-in-the-checks) under such a load.

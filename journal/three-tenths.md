@@ -118,7 +118,7 @@ The brokers were the trouble. One lost a third to a half of its time to its host
 Then another broker was killed, when the starved one had been aside for 90 s. Appends failed for 2 s while it caught up, and it was then the only follower. Most requests failed for 5 s, and some for 30.
 That is 8 s of traffic, with the kill of a primary that cannot be told from it. It is the price of standing aside, and is not mended.
 
-**Three tenths** ran at 9a78c054 on 689 cores: three control nodes of 6, nine brokers of 7, and 26 machines of databases and 50 of services with 8. **120,000 held,** narrowly, for one minute. [Scale](../docs/scale.md#three-tenths) has the tables.
+**Three tenths** ran at 9a78c054 on 689 cores: three control nodes of 6, nine brokers of 7, and 26 machines of databases and 50 of services with 8. **120,000 held,** narrowly, for one minute. [The tables](#the-sixth-runs-figures) are below.
 
 - **A slow primary no longer set the rate.** Hosts withheld 9% of all cores, 41% of one machine of databases and 52% of one of services. A read's p99 was 33 ms, where the fourth run had 813.
 - **No primary was replaced unasked.** The killed one's standby took over in 0.5 s, but requests failed for 9 s, at first 8% of all. Why that takes so long was not found. The old primary had caught up 15 s after its restart.
@@ -127,6 +127,30 @@ That is 8 s of traffic, with the kill of a primary that cannot be told from it. 
 - The largest share was 383 KB, against a goal of 200. No whole machine of the ring was lost, only single processes.
 
 Not tried: reading from standbys always, and a cheaper guarded write. The counters showed packets as the cost, which the first would add to and the second not touch. The two fleets took 42 and 164 core-hours.
+
+## The sixth run's figures
+
+It had 540 instances, 7,500 tables, 3 queues, 26 shards and a tightening every 6 s.
+
+| Requests a second, a minute each, in one run at 9a78c054 | 90,000 | 105,000 | 120,000 |
+| --- | --- | --- | --- |
+| Completed within their deadline | all but 14 | 99.96% | 99.96% |
+| Wait, ms: median; p99 | 59; 207 | 66; 234 | 71; 236 |
+| p99 of an emit; a read; a write, ms | 80; 34; 46 | 103; 30; 47 | 116; 33; 61 |
+| CPU a request, µs | 3,019 | 2,648 | 2,366 |
+
+No promise was broken in 876 million cases, and no backlog was left. The margin is narrow, and most of a request's wait is two emits in a row.
+
+In that run, 42 tightenings took 165 ms at the median, against a goal of 250. One just after the roots' leader was killed took 1.9 s, and the slowest other 565 ms.
+
+| Killed once, at 120,000 a second | Traffic lost | Requests' p99 in the next 17 to 40 s |
+| --- | --- | --- |
+| The roots' leader | 37 requests | 311 ms |
+| A broker | 0.01 s | 441 ms |
+| A primary | 0.5 s | over 1% failed |
+
+On a tenth of the fleet, a broker was killed while a second stood aside as starved. That cost up to 8 s of traffic.
+[Older code](#earlier-faults-on-a-tenth) met each of seven faults ten times, and lost at most 2.1 s.
 
 ## The fourth and fifth runs' figures
 
