@@ -13,7 +13,7 @@
 | Store nothing, and name the blocked records | The first fix. It is true, but no client sends the others again by itself, and librdkafka 2.0 is not told which they are. |
 | Store the others, and report success | No: a record would be confirmed and not stored. |
 | Say that the batch is too large | Taken for Java's client from 4.2, which halves it until each blocked record is alone. Older ones split only by their batch size, for ever, and their `flush` does not wait for the pieces. librdkafka fails it. |
-| Store the others, and report failure | Taken for all other clients. A program that sends them again stores them twice, as after a timeout. Each record is named with its own message, so one that sends only the unnamed again sends none. |
+| Store the others, and report failure | Taken for other clients, [unless they may use its numbers again](partial-batch-swallows-the-next.md). A program that sends them again stores them twice, as after a timeout. Each record is named with its own message, so one that sends only the unnamed again sends none. |
 
 A transaction's batch still fails whole, as its client must abort anyway.
 

@@ -23,6 +23,7 @@ import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -151,32 +152,58 @@ class MixedBatchesTest extends BrokerScenario {
   @Test
   void aRepeatIsStoredOnceWhateverIsBlockedByThenAndWhicheverSidecarGetsIt() throws Exception {
     long id;
-    try (Socket first = connect()) {
-      var start = new InitProducerIdRequestData().setTransactionalId(null);
-      id =
-          Awaitility.await()
-              .pollInSameThread()
-              .atMost(PATIENCE)
-              .until(
-                  () -> (InitProducerIdResponseData) ask(first, ApiKeys.INIT_PRODUCER_ID, 4, start),
-                  answer -> answer.errorCode() == 0)
-              .producerId();
+    try (Socket first = connect("librdkafka", "2.0.2")) {
+      id = newProducerId(first);
       assertThat(produce(first, id, 0, "1", "2")).isEqualTo(Errors.NONE);
       mesh.withdraw("2", "ads");
       assertThat(produce(first, id, 0, "1", "2")).isEqualTo(Errors.POLICY_VIOLATION);
       assertThat(produce(first, id, 2, "3", "42", "4")).isEqualTo(Errors.POLICY_VIOLATION);
       assertThat(produce(first, id, 2, "3", "42", "4")).isEqualTo(Errors.POLICY_VIOLATION);
     }
-    try (Socket next = connect()) {
+    try (Socket next = connect("librdkafka", "2.0.2")) {
       // The brokers would call it out of order, and the client would send it under a new epoch.
       assertThat(produce(next, id, 0, "1", "2")).isEqualTo(Errors.POLICY_VIOLATION);
     }
     assertThat(stored()).containsExactly("1", "2", "3", "4");
   }
 
-  private Socket connect() throws Exception {
+  /** KafkaJS, which gives no name, and franz-go number their next batch as the failed one. */
+  @ParameterizedTest
+  @CsvSource({"'', ''", "kgo, 1.18.0", "apache-kafka-java, 2.4.1"})
+  void aClientThatUsesAFailedBatchsNumbersAgainLosesNoConfirmedRecord(String name, String release)
+      throws Exception {
+    try (Socket line = connect(name, release)) {
+      long id = newProducerId(line);
+      assertThat(produce(line, id, 0, "1", "42")).isEqualTo(Errors.POLICY_VIOLATION);
+      assertThat(produce(line, id, 0, "2")).isEqualTo(Errors.NONE);
+      assertThat(stored()).containsExactly("2");
+      assertThat(produce(line, id, 1, "1", "3")).isEqualTo(Errors.NONE);
+    }
+    assertThat(stored()).containsExactly("2", "1", "3");
+  }
+
+  private Socket connect(String client, String release) throws Exception {
     HostAndPort address = HostAndPort.fromString(broker.behind(rig.sidecar(mesh, "model")));
-    return new Socket(address.getHost(), address.getPort());
+    Socket line = new Socket(address.getHost(), address.getPort());
+    if (!client.isEmpty()) {
+      var hello =
+          new ApiVersionsRequestData()
+              .setClientSoftwareName(client)
+              .setClientSoftwareVersion(release);
+      ask(line, ApiKeys.API_VERSIONS, 3, hello);
+    }
+    return line;
+  }
+
+  private static long newProducerId(Socket line) {
+    var start = new InitProducerIdRequestData().setTransactionalId(null);
+    return Awaitility.await()
+        .pollInSameThread()
+        .atMost(PATIENCE)
+        .until(
+            () -> (InitProducerIdResponseData) ask(line, ApiKeys.INIT_PRODUCER_ID, 4, start),
+            answer -> answer.errorCode() == 0)
+        .producerId();
   }
 
   private Errors produce(Socket to, long id, int sequence, String... members) throws IOException {

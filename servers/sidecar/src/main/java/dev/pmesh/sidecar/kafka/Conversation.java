@@ -85,7 +85,7 @@ final class Conversation {
   private final BrokerLine broker;
   private final LabelReader labels;
   private final Link program;
-  private boolean splitsBatches;
+  private Habit habit = Habit.UNKNOWN;
 
   Conversation(KafkaProxy proxy, Line line, BrokerLine broker, LabelReader labels) {
     this.proxy = proxy;
@@ -134,8 +134,7 @@ final class Conversation {
 
   private void serve(RequestHeader header, ApiMessage request) throws IOException {
     if (request instanceof ProduceRequestData records) {
-      ProduceResponseData response =
-          new Produce(proxy, records, splitsBatches).send(header, broker);
+      ProduceResponseData response = new Produce(proxy, records, habit).send(header, broker);
       if (records.acks() != 0) {
         line.write(bytes(header, response));
       }
@@ -172,7 +171,7 @@ final class Conversation {
         proxy.transactions.started(start, (InitProducerIdResponseData) response);
         proxy.sequences.issued(((InitProducerIdResponseData) response).producerId());
       } else if (request instanceof ApiVersionsRequestData client) {
-        splitsBatches = Splits.canBeAskedOf(client);
+        habit = Habit.of(client);
       }
       disguise(response);
       line.write(bytes(header, response));

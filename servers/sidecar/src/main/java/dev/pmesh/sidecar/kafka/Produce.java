@@ -49,6 +49,7 @@ final class Produce {
 
   private final KafkaProxy proxy;
   private final ProduceRequestData request;
+  private final Habit habit;
   private final boolean splitsBatches;
   private final Map<String, Writer> writersByToken = new HashMap<>();
   private final Map<TopicPartition, Lane> lanes = new LinkedHashMap<>();
@@ -56,13 +57,11 @@ final class Produce {
   /** The program or one of its requests, and the label of what it sends now. */
   private record Writer(Link peer, Zone zone) {}
 
-  /**
-   * @param splitsBatches whether the client halves a batch when it is asked to
-   */
-  Produce(KafkaProxy proxy, ProduceRequestData request, boolean splitsBatches) {
+  Produce(KafkaProxy proxy, ProduceRequestData request, Habit habit) {
     this.proxy = proxy;
     this.request = request;
-    this.splitsBatches = splitsBatches && request.acks() != 0;
+    this.habit = habit;
+    this.splitsBatches = habit == Habit.SPLITS && request.acks() != 0;
     for (TopicProduceData topic : request.topicData()) {
       for (PartitionProduceData data : topic.partitionData()) {
         var partition = new TopicPartition(topic.name(), data.index());
@@ -80,7 +79,7 @@ final class Produce {
     }
   }
 
-  /** Decides what becomes of a batch. A rejected record costs the others only in a transaction. */
+  /** Decides what becomes of a batch. */
   private void take(TopicPartition partition, RecordBatch batch, Lane lane) {
     Sequences.Series series = proxy.sequences.of(partition, batch);
     if (series != null && series.overtakes(batch)) {
@@ -95,8 +94,10 @@ final class Produce {
             Compression.of(batch.compressionType()).build(),
             batch.baseSequence());
     Map<Integer, Rejection> rejected = label(partition, records, labelled);
+    boolean indivisible =
+        batch.isTransactional() || (batch.hasProducerId() && habit == Habit.UNKNOWN);
     if (rejected.size() == records.size()
-        || (batch.isTransactional() && !rejected.isEmpty())
+        || (indivisible && !rejected.isEmpty())
         || (series != null && series.mayDiffer(batch, rejected.keySet()))) {
       lane.reject(rejected, records.size());
     } else if (!rejected.isEmpty()

@@ -11,11 +11,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.record.internal.Record;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * audited once. See journal/bugs/one-block-fails-batch.md.
  */
 final class Splits {
-  private static final Pattern RELEASE = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})\\..*");
-
   /** The client's first split is by its batch size, and may change nothing. */
   private static final int TRIES = 2;
 
@@ -38,16 +33,6 @@ final class Splits {
 
   /** A record has come so many times in a batch of this size. */
   private record Pending(Rejection rejection, int batchSize, int times) {}
-
-  /** Java's client halves a batch that is called too large, and its flush waits for the halves. */
-  static boolean canBeAskedOf(ApiVersionsRequestData client) {
-    Matcher release = RELEASE.matcher(client.clientSoftwareVersion());
-    if (!client.clientSoftwareName().equals("apache-kafka-java") || !release.matches()) {
-      return false;
-    }
-    int major = Integer.parseInt(release.group(1));
-    return major > 4 || (major == 4 && Integer.parseInt(release.group(2)) >= 2);
-  }
 
   @Nullable Rejection earlier(TopicPartition partition, Record record) {
     Pending known = pending.size() == 0 ? null : pending.getIfPresent(key(partition, record));
