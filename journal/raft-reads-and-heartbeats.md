@@ -29,3 +29,4 @@ Each root still commits one empty entry a second, on purpose, which makes a snap
 
 **Tests.** `ReadsTest` makes 4,500 reads and finds no new snapshot. In `ReplicaTest`, an entry that travels for 2.5 s costs no election, and a leader that is cut off answers no read.
 At 98179f1a the first finds a snapshot, and the second ends with `NotLeaderException`.
+An independent tester (a model) checked the read index against Ratis's source, and found no stale read. It added the case in which an earlier read's answers reach a deposed leader during a later read, which fails if an answer counts for the round in which it arrives.

@@ -8,6 +8,7 @@ import com.google.protobuf.Empty;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.Command;
@@ -139,8 +140,9 @@ class LedgerTest {
         .hasMessageContaining("f is damaged");
     assertThatThrownBy(() -> StateFile.decode(ByteString.EMPTY, "f"))
         .hasMessageContaining("not a backup");
-    assertThatThrownBy(() -> new Ledger(NEW.toBuilder().setFormat(99).build()))
-        .hasMessageContaining("format 99");
+    int next = Format.ROOTS_STATE.newest() + 1;
+    assertThatThrownBy(() -> new Ledger(NEW.toBuilder().setFormat(next).build()))
+        .hasMessageContaining("format " + next);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.pmesh.control.ledger.Ledger;
@@ -38,10 +39,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -169,14 +173,88 @@ class ReplicaTest {
         });
   }
 
-  private static Replica settledLeader(Replica a, Replica b) {
+  /** The answers were true when they were given, and arrive after the next read has begun. */
+  @Test
+  void lateAnswersToAnEarlierReadLetNoDeposedLeaderAnswerALaterOne() throws Exception {
+    Command read = Ledger.command().setRead(true).build();
+    Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    Set<String> slow = ConcurrentHashMap.newKeySet();
+    Set<String> cutOff = ConcurrentHashMap.newKeySet();
+    CountDownLatch inTransit = new CountDownLatch(2);
+    CountDownLatch arrive = new CountDownLatch(1);
+    Consumer<RaftCall> delay =
+        call -> {
+          if (slow.contains(sender(call))) {
+            inTransit.countDown();
+            Uninterruptibles.awaitUninterruptibly(arrive);
+          }
+        };
+    Predicate<RaftCall> link =
+        call -> !cutOff.contains(call.getTo()) && !cutOff.contains(sender(call));
+    Credentials credentials = credentials();
+    Server server = serve(credentials, postTo(replicas, link, delay));
+    List<Seat> seats = Stream.of("a", "b", "c").map(n -> seat(n, server.getPort(), 1)).toList();
+    RootState seed = seed(1, seats);
+    ExecutorService readers = Executors.newCachedThreadPool();
+    try (Channels channels = new Channels(credentials);
+        Replica a =
+            new Replica(seats.get(0), group(1), seed, dir.resolve("a"), channels, () -> {});
+        Replica b =
+            new Replica(seats.get(1), group(1), seed, dir.resolve("b"), channels, () -> {});
+        Replica c =
+            new Replica(seats.get(2), group(1), seed, dir.resolve("c"), channels, () -> {})) {
+      replicas.putAll(Map.of("1_a", a, "1_b", b, "1_c", c));
+      Replica deposed = settledLeader(a, b, c);
+      Set<String> itsId = Maps.filterValues(replicas, deposed::equals).keySet();
+      List<Replica> others = Stream.of(a, b, c).filter(one -> !one.equals(deposed)).toList();
+
+      slow.addAll(itsId);
+      var unused = readers.submit(() -> deposed.submit(read));
+      assertThat(inTransit.await(LONG.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      cutOff.addAll(itsId);
+      others.get(0).standForElection();
+      Outcome written = onLeader(others, Ledger.command().setSettled(2).build());
+      Future<Outcome> stale = readers.submit(() -> deposed.submit(read));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+      arrive.countDown();
+
+      assertThatThrownBy(stale::get).hasCauseInstanceOf(IOException.class);
+      assertThat(onLeader(others, read).getIndex()).isEqualTo(written.getIndex());
+    } finally {
+      arrive.countDown();
+      readers.shutdownNow();
+      server.shutdownNow();
+    }
+  }
+
+  private static Outcome onLeader(List<Replica> roots, Command command) {
+    return await()
+        .atMost(LONG)
+        .pollInterval(Duration.ofMillis(5))
+        .ignoreException(IOException.class)
+        .until(() -> leaderOrFirst(roots).submit(command), outcome -> true);
+  }
+
+  private static Replica leaderOrFirst(List<Replica> roots) {
+    return roots.stream().filter(Replica::isLeader).findAny().orElse(roots.get(0));
+  }
+
+  private static String sender(RaftCall call) {
+    try {
+      return String.valueOf(RaftTransport.sender(call));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Replica settledLeader(Replica... roots) {
     return await()
         .atMost(LONG)
         .ignoreException(IOException.class)
         .during(Duration.ofSeconds(2))
         .until(
             () -> {
-              Replica leader = a.isLeader() ? a : b;
+              Replica leader = leaderOrFirst(List.of(roots));
               leader.submit(Ledger.command().setSettled(1).build());
               return leader;
             },
