@@ -96,3 +96,22 @@ An independent tester (a model) **read these changes and did not run them**, up 
 | New: `PoolerTest`'s two transactions in a full pool | 094fc67d | Had a race | Both could get 40001 after a slow first load of the schema. d3a154e5 mends that in the guard. | |
 | New: the expected failures of `SilentCellsTest`'s plain resume and `PoolerTest`'s lone transaction, and `CellsTest`'s refused heir | a82bbc2f, 094fc67d, 8bc9c28a | Loose | Each takes any error, so a timeout on a busy machine passes for the one that is meant. | Assert each error's code or words. |
 | All other changed tests and checkers | Several | As strict | They add cases or assertions, move code, or follow a signature. `CollectorTest` is as it was, since its fix was undone. | |
+
+## From 98179f1a on
+
+An independent tester (a model) **read these changes**, up to cef6dbc6, and ran only the tests that it mended. No fault test's limits or seeds were eased.
+
+| Change | Commit | Verdict | Why | To give the strictness back |
+| --- | --- | --- | --- | --- |
+| `LedgerTest`'s unknown format was 99, from 2 | c7585ef7 | Was weaker, slightly | A root that opened the very next format would have passed. It now tries that one. | |
+| `TruthfulBrokerTest`'s two cases of mixed batches are in `MixedBatchesTest` | d1ce5498 | Intended; was weaker, slightly | The audit's count and the named records are still checked, but librdkafka could be told any error. It must be `POLICY_VIOLATION` again. | |
+| `CombinationsTest` freezes a write of two rows at its commit, in place of a batch of one | a10c4ace | Intended; **weaker**, slightly | Such a batch now commits by itself, and the assertions stand. But no test now freezes a batch there. | Run it with a batch of two entries too. |
+| The stand-in's services compute, in place of spinning, and its loader and judge have no agent | ae20ebad, d5e07c1f | Intended | This changes the load under every run with faults, whose timetables and rules stand. `faults.json` missed its timetable once on a crowded machine, and the cause was not traced. | |
+| The stand-in's delay has four queues | a3ed5429 | Intended | The delay is the same, but a slow link holds up to four times as much before it drops packets. | |
+| Eleven tests of roots that start empty give the order to found; `ColdStartTest`'s roots are told | 1ccc3bb5 | Intended | Their faults and assertions stand, and the order waits for all roots as before. `FoundingTest` and a new case have roots that are not told. | |
+| `StrangersRowsTest`, `IndirectCopiesTest`, `OldClientsTest` and `MembersOpenBugsTest` withdraw a member first; one copy is blocked in place of read as empty | 831c1bb3 | Intended | Marked rows now pass while nobody refuses. `UnattributedRowsTest` has both states. | |
+| Four tests of erasures list other tables as `none` | 831c1bb3, f366d236 | Intended | An erasure now fails for a table that it cannot search. | |
+| Tests of edges list their paths; `PrivacyStoryTest` expects other words on gaps | 01f9f92f, 5c0f6e32, 08a0bdf8 | Intended | `RequestInputTest` demands the block at an unlisted path, and the story also demands what is unknown. | |
+| `SharedPlacesTest` and `SharedCachesTest` expect a label for each key of a large map; `WovenClassesTest` allows added methods; `WeakTableTest` looks at one method | efb5a3f2 | Intended | Labelled keys must still raise, reflection must not show the additions, and the class's other method makes an array, which now has a hook. | |
+| The expected failures of `policy-on-empty-roots-wins`, `file-without-attributes` and a bean | Several | As strict | They are assertions now. `UnstampedLogsTest` asks what a reader gains, since such a file can store no label. | |
+| All other changed tests and checkers | Several | As strict | They add cases or assertions, move code, or follow a signature. | |

@@ -138,8 +138,11 @@ class MixedBatchesTest extends BrokerScenario {
         """
         producer = Producer({**brokers, 'linger.ms': 200, 'batch.num.messages': 40, 'enable.idempotence': sys.argv[2] == 'True'})
         producer.list_topics(sys.argv[1])
+        def told(error, member):
+            if not error or error.name() != 'POLICY_VIOLATION':
+                print(error or member)
         for member in map(str, range(300)):
-            producer.produce(sys.argv[1], 'Oslo', member, on_delivery=lambda error, record, m=member: error or print(m))
+            producer.produce(sys.argv[1], 'Oslo', member, on_delivery=lambda error, record, m=member: told(error, m))
         producer.flush()
         """;
     List<String> confirmed = python("model", script, topic, idempotent).lines();
