@@ -8,7 +8,7 @@ pmesh bench workloads/studies/slow-shard.json --rate 1000 --share share.gz && pm
 
 That study has a round trip of 2 ms, and two shards of three copies. One primary loses 60% of its time for 30 s. Three consumers read one topic: one writes as Tidewell's `trust` does, one does so in batches eight times as large, and one writes no row.
 
-**The evidence is thin: one run,** at `--rate 300 --scale 0.2`, with 35 s of starving in the first, shorter slices, on a machine with a load of 150. That load slowed both shards, so the run shows what slowness sets off, and not what starving alone costs. No promise was broken.
+**The evidence is thin: one run,** at `--rate 300 --scale 0.2`, with 35 s of starving, on a machine with a load of 150. That load slowed both shards, so the run shows what slowness sets off, and not what starving alone costs. No promise was broken.
 
 | In those 35 s, with four readers and two consumers that write | The starved shard | The other |
 | --- | --- | --- |
