@@ -37,12 +37,37 @@ Now the roots raise one key for all stores, and `emptied` on a table or topic cl
 
 ## Cost
 
-Counted in the thread's CPU time on a crowded machine, a hop (send and receive) took 150 to 170 ns before and after, and allocates nothing.
+Nanoseconds of the thread's CPU for the checks and the seal alone, with no broker and no agent. The records have 100 bytes. Each range is of three processes, taken in turns with 98179f1a on a machine that was busy with tests, and each process gives the best of 12 rounds.
+
+| | Before | After |
+| --- | --- | --- |
+| A hop: send and receive | 148 to 152 | 139 to 150, and no allocation |
+| A record's write | 148 to 171 | 160 to 175 |
+| Its read in a batch of 500 with three labels | 104 to 121 | 113 to 121 |
+| Its read alone | 234 to 248 | 279 to 287 |
+| In a batch of 500 members, under consent | 808 to 827 | 800 to 967 |
+| Alone, under consent | 427 to 448 | 508 to 546 |
+
+**A wrong guess.** I expected judging each label once to speed up a batch, and it gains nothing that shows. What is left for each record is mostly finding its header and verifying its seal, though I did not profile that. A record by itself costs 40 to 100 ns more, as `admit` also raises the zone.
+Under consent a record costs seven times as much in both versions, with 1 KB of garbage. Those two are where a consumer's time can be won.
 
 ## The contract
 
-Eight faults were put into the example adapter, one at a time: no check of a miss, of a listing, of a removal or of a missing seal, a read into another zone, no key, a public label, and a label without its members. `StoreContract` caught each, with 1 to 16 of its 23 cases.
+Eight faults were put into the example adapter, one at a time: no check of a miss, of a listing, of a removal or of a missing seal, a read into another zone, no key, a public label, and a label without its members. `StoreContract` caught each, with 1 to 16 of the 23 cases that it then had.
 The example is tested with no agent, which would otherwise carry labels through the test's map and hide a dropped one.
+
+## What an independent tester (a model) found
+
+| Fault of the first version | Now |
+| --- | --- |
+| A batch was checked by itself, so a single read and then a batch made a forbidden combination. I had left the zone out so as not to block a consumer for its process's label. | The zone's label counts whenever the batch raises it. |
+| `send` to a plain peer was allowed, and left no mark on that peer. Only a comment said to use the exit. | It is refused. |
+| A look-up's key went to the store unchecked, and an unlisted store's listing was public. Kafka's state is in memory, so moving it had not shown this. | `ask` checks the key, and such a store is blocked. |
+| A listing had an erased member's key. | `readKeys` leaves it out. |
+| The field that names the member was sealed only if the adapter gave it twice. | One list of fields serves both. |
+| A prepared write sealed any later item. | It seals only its own. |
+
+The contract gained the combination, the look-up and the listing. It still passes an adapter that writes a value before its seal, or asks for the store-wide label before the store has answered, as it has one client at a time.
 
 ## What is left outside
 

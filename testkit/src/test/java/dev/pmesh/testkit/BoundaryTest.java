@@ -312,6 +312,59 @@ class BoundaryTest {
   }
 
   @Test
+  void anObserversBatchIsAuditedAgainOnlyForANewCombination() {
+    mesh.apply(
+        POLICY.replace("service, purposes: [ads]", "service, purposes: [ads], observe: true"));
+    batch.refresh();
+    batch.admit(reader, List.of(screen(ITEM, religion), screen(ITEM, Label.PUBLIC))).orThrow();
+    assertThat(mesh.audit()).hasSize(1);
+    Zone next = ads.open(Label.PUBLIC, "test");
+    batch.admit(next, List.of(screen(ITEM, city), screen(ITEM, age))).orThrow();
+    assertThat(mesh.audit()).hasSize(2);
+  }
+
+  @Test
+  void aPlainPeerGetsBytesOnlyThroughItsExit() {
+    Link banner = writer.plainLink("banner");
+    Zone zone = writer.open(city, "test");
+    assertRefused(banner.send(zone, city), Reason.UNTRACEABLE);
+    banner.exit().begin(zone, city, stuck -> {}).orThrow().close();
+    assertThat(banner.exit().precheck(zone, religion)).isInstanceOf(Decision.Blocked.class);
+  }
+
+  @Test
+  void aStoreThatThePolicyDoesNotListTellsNothing() {
+    Store misspelt = ads.store("table:cashe");
+    assertThat(misspelt.ask(reader, ITEM)).isInstanceOf(Decision.Blocked.class);
+    assertThat(misspelt.readAbsence(reader, item("1", null))).isInstanceOf(Decision.Blocked.class);
+    assertThat(misspelt.readSummary(reader)).isInstanceOf(Decision.Blocked.class);
+    read.ask(reader, ITEM).orThrow();
+  }
+
+  @Test
+  void theFieldThatNamesTheMemberIsSealed() {
+    @SuppressWarnings("ArrayRecordComponent")
+    record Row(byte[] key, byte[] value, List<Item.Field> fields) implements Item {
+      Row(String member) {
+        this(ITEM.key(), ITEM.value(), List.of(new Item.Field("member", member.getBytes(UTF_8))));
+      }
+    }
+    mesh.apply(CONSENT + "subjects: {cache: member}\n");
+    byte[] seal = prepare(city, new Row("7")).orThrow().seal(new Row("7"));
+    read.read(reader, new Row("7"), seal).orThrow();
+    assertThat(reader.label().subjects().only()).hasValue(7);
+    assertThat(read.read(reader, new Row("8"), seal)).isInstanceOf(Decision.Blocked.class);
+  }
+
+  @Test
+  void aWriteSealsOnlyItsOwnItem() {
+    Store.Write write = prepare(Label.PUBLIC, ITEM).orThrow();
+    assertThat(write.seal(item("1", "value"))).isEqualTo(write.seal(ITEM));
+    assertThatThrownBy(() -> write.seal(item("1", "quaker"))).hasMessageContaining("prepared");
+    assertThatThrownBy(() -> written.sealUnchecked(city, ITEM)).hasMessageContaining("prepared");
+  }
+
+  @Test
   void aMisuseIsNamed() {
     assertThatThrownBy(() -> writer.store("cache")).hasMessageContaining("table:NAME");
     assertThatThrownBy(() -> writer.appendOnlyStore("topic:events").readSummary(reader))

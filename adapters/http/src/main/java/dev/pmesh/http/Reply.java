@@ -116,7 +116,7 @@ final class Reply extends ServletOutputStream {
     Zone from = touch();
     Denial denial =
         caller.plain() && !closed && !before.equals(label)
-            ? caller.send(from, label).denial()
+            ? caller.exit().precheck(from, label).denial()
             : null;
     if (denial != null) {
       stopIfOpen(denial.await());

@@ -28,6 +28,11 @@ class KafkaStoreContractTest extends StoreContract {
   }
 
   @Override
+  protected boolean sendsKeys() {
+    return false;
+  }
+
+  @Override
   protected Client connect(Enforcer enforcer) {
     KeyedState<String, String> state =
         broker.guard(enforcer).state(new TopicPartition(log, 0), Serdes.String(), Serdes.String());

@@ -16,6 +16,11 @@ record GuardedExit(Gate gate, Target target, Link.@Nullable Memory memory) imple
   }
 
   @Override
+  public Decision<Void> precheck(Zone zone, Label label) {
+    return Decision.of(gate.trySend(zone, label, target));
+  }
+
+  @Override
   public Decision<HandOver> begin(Zone zone, Label label, Consumer<HandOver> abort) {
     Denial denial = memory == null ? null : memory.admit(zone, label);
     return denial != null

@@ -60,6 +60,12 @@ final class GuardedLink implements Link {
 
   @Override
   public Decision<Void> send(Zone zone, Label label) {
+    if (plain) {
+      return new Decision.Refused<>(
+          gate.refusal(
+              RefusedException.Reason.UNTRACEABLE,
+              "the peer has no enforcer, so its adapter must write through Link.exit"));
+    }
     return Decision.of(gate.trySend(zone, label, target));
   }
 

@@ -19,7 +19,9 @@ import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the writes and reads of one store, by the {@link StoreRules} of the version held. */
@@ -51,15 +53,31 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
     this.marks = appendOnly ? null : new StoreMarks(gate.peers(), name);
   }
 
-  /** Equal for the like writes of a transaction, so that its commit asks once for them all. */
-  private record Prepared(GuardedStore store, Policy policy, Label label, boolean keepsMembers)
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Prepared(
+      GuardedStore store,
+      Policy policy,
+      Label label,
+      byte @Nullable [] key,
+      byte @Nullable [] value,
+      boolean keepsMembers)
       implements Write {
     @Override
     public byte[] seal(Item item) {
-      Label stored = store.under(policy).stored(label, item);
-      return Stamp.of(store.sealedName, stored, policy.meaning(label)).seal(item);
+      Preconditions.checkArgument(
+          Arrays.equals(key, item.key()) && Arrays.equals(value, item.value()),
+          "a write seals only the item that it was prepared for");
+      return store.seal(policy, label, item);
     }
 
+    @Override
+    public Uncommitted inTransaction() {
+      return new Pending(store, label, keepsMembers);
+    }
+  }
+
+  private record Pending(GuardedStore store, Label label, boolean keepsMembers)
+      implements Uncommitted {
     @Override
     public boolean carries(Label other) {
       return keepsMembers
@@ -98,16 +116,32 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
     try {
       Policy policy = gate.policy();
       StoreRules rules = under(policy);
-      // Unlike a log's tombstone, a removal that no member's data went into stores nothing of hers.
-      boolean storesNothing =
-          marks != null && item.value() == null && label.subjects().equals(Subjects.NOBODY);
-      Label checked = storesNothing ? label : rules.onWrite(label, item);
-      if (raisesMarks(policy, checked, item)) {
+      Label checked = onRequest(rules, label, item);
+      if (!rules.isErased(item, checked) && raisesMarks(policy, checked, item)) {
         return prepare(zone, label, item);
       }
       Denial denial = tryMembers(rules, zone, checked, item);
       denial = denial != null ? denial : tryWrite(policy, zone, checked);
       return prepared(denial, policy, label, item);
+    } catch (RefusedException refusal) {
+      return new Decision.Refused<>(refusal);
+    }
+  }
+
+  /** Unlike a log's tombstone, a request with no value stores nothing of its key's member. */
+  private Label onRequest(StoreRules rules, Label label, Item item) {
+    return marks != null && item.value() == null && label.subjects().equals(Subjects.NOBODY)
+        ? label
+        : rules.onWrite(label, item);
+  }
+
+  @Override
+  public Decision<Void> ask(Zone zone, Item item) {
+    try {
+      Policy policy = gate.policy();
+      StoreRules rules = under(policy);
+      Label label = onRequest(rules, zone.label(), item);
+      return Decision.of(rules.allows(label) ? null : gate.trySend(policy, zone, label, target));
     } catch (RefusedException refusal) {
       return new Decision.Refused<>(refusal);
     }
@@ -126,12 +160,12 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
   }
 
   @Override
-  public Decision<Write> prepareChecked(Zone zone, Label label) {
+  public Decision<Write> prepareChecked(Zone zone, Label label, Item item) {
     try {
       Policy policy = gate.policy();
-      return raisesMarks(policy, label, null)
-          ? prepareChecked(zone, label)
-          : prepared(tryWrite(policy, zone, label), policy, label, null);
+      return raisesMarks(policy, label, item)
+          ? prepareChecked(zone, label, item)
+          : prepared(tryWrite(policy, zone, label), policy, label, item);
     } catch (RefusedException refusal) {
       return new Decision.Refused<>(refusal);
     }
@@ -139,36 +173,44 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
 
   @Override
   public byte[] sealUnchecked(Label label, Item item) {
-    return new Prepared(this, gate.policy(), label, true).seal(item);
+    Preconditions.checkState(marks == null, "each write to %s must be prepared", name);
+    return seal(gate.policy(), label, item);
   }
 
-  private Decision<Write> prepared(
-      @Nullable Denial denial, Policy policy, Label label, @Nullable Item item) {
+  private byte[] seal(Policy policy, Label label, Item item) {
+    Label stored = under(policy).stored(label, item);
+    return Stamp.of(sealedName, stored, policy.meaning(label)).seal(item);
+  }
+
+  private Decision<Write> prepared(@Nullable Denial denial, Policy policy, Label label, Item item) {
     return denial != null
         ? Decision.denied(denial)
         : new Decision.Allowed<>(
-            new Prepared(this, policy, label, under(policy).leavesMembersToTheLabel(item)));
+            new Prepared(
+                this,
+                policy,
+                label,
+                item.key(),
+                item.value(),
+                under(policy).leavesMembersToTheLabel(item)));
   }
 
   /**
    * Has the store-wide labels cover a write that will pass. If that took a rise it took time, so
-   * the check starts again. A write whose item is not shown may be a removal of anybody's.
+   * the check starts again.
    */
-  private boolean raisesMarks(Policy policy, Label label, @Nullable Item item) {
+  private boolean raisesMarks(Policy policy, Label label, Item item) {
     if (marks == null) {
       return false;
     }
     StoreRules rules = under(policy);
-    if (!rules.survivesCompaction(label)
-        || !rules.letsThrough(label)
-        || (item != null && rules.isErased(item, label))) {
+    if (!rules.survivesCompaction(label) || !rules.letsThrough(label)) {
       return false;
     }
-    if (item != null && item.value() != null && !item.expires()) {
+    if (item.value() != null && !item.expires()) {
       return marks.raise(policy, label, null);
     }
-    boolean ofOthers =
-        (item == null ? label.subjects() : rules.strangers(label, item)).hasMembers();
+    boolean ofOthers = rules.strangers(label, item).hasMembers();
     return marks.raise(policy, label, ofOthers ? label.about(Subjects.STRANGERS) : label);
   }
 
@@ -242,7 +284,7 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
       Label removals = marks().read(gate.policy()).removed();
       // That may have asked the roots.
       Policy held = gate.policy();
-      return Decision.of(tryJoin(held, zone, under(held).labelOfAnswer(item, removals)));
+      return Decision.of(tryWhole(held, zone, under(held).labelOfAnswer(item, removals)));
     } catch (RefusedException refusal) {
       return new Decision.Refused<>(refusal);
     }
@@ -254,10 +296,30 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
       Label writes = marks().read(gate.policy()).written();
       // That may have asked the roots.
       Policy held = gate.policy();
-      return Decision.of(tryJoin(held, zone, under(held).labelOfAll(writes)));
+      return Decision.of(tryWhole(held, zone, under(held).labelOfAll(writes)));
     } catch (RefusedException refusal) {
       return new Decision.Refused<>(refusal);
     }
+  }
+
+  @Override
+  public <K> Decision<List<K>> readKeys(Zone zone, List<K> keys, Function<K, Item> items) {
+    Denial denial = readSummary(zone).denial();
+    if (denial != null) {
+      return Decision.denied(denial);
+    }
+    StoreRules rules = under(gate.lastPolicy());
+    return new Decision.Allowed<>(
+        rules.hasErasedKeys()
+            ? keys.stream().filter(key -> !rules.namesErasedMember(items.apply(key))).toList()
+            : keys);
+  }
+
+  /** The marks of a name that the policy does not list say nothing of what lies behind it. */
+  private @Nullable Denial tryWhole(Policy policy, Zone zone, Label label) {
+    return target.under(policy).known()
+        ? tryJoin(policy, zone, label)
+        : gate.reject(name, gate.self().name(), "the policy does not list the store", zone.id());
   }
 
   private StoreMarks marks() {

@@ -196,12 +196,16 @@ final class Screening implements ReadBatch {
       all = all.join(each.label);
     }
     boolean several = distinct.size() > 1;
-    Denial denial = several && !gate.self().allows(held, all) ? tryTogether(held, zone) : null;
+    boolean rises = all != own;
+    Denial denial =
+        (rises || several) && !gate.self().allows(held, all)
+            ? tryTogether(held, zone, rises)
+            : null;
     if (denial != null) {
       return denial;
     }
     // A zone that was opened for the batch has all its labels, and one join tells it of the read.
-    boolean hasAll = several && all == own;
+    boolean hasAll = several && !rises;
     if (hasAll) {
       zone.join(own, distinct.get(0).store.bareName);
     }
@@ -214,16 +218,20 @@ final class Screening implements ReadBatch {
     return null;
   }
 
-  private @Nullable Denial tryTogether(Policy held, Zone zone) {
-    Label joined = Label.joinAll(distinct.stream().map(Passed::label).toList());
-    if (gate.self().allows(held, joined)) {
+  /** A zone that gains nothing is not blocked for what it had already. */
+  private @Nullable Denial tryTogether(Policy held, Zone zone, boolean withTheZones) {
+    Label items = Label.joinAll(distinct.stream().map(Passed::label).toList());
+    Label joined = withTheZones ? items.join(zone.label()) : items;
+    // An observer's audit has the label of each item already.
+    if (gate.self().allows(held, joined)
+        || distinct.stream().anyMatch(each -> each.label.covers(joined))) {
       return null;
     }
-    List<AuditEvent.Entry> parts =
-        distinct.stream()
-            .map(each -> new AuditEvent.Entry(each.store.bareName, each.label.withoutSubjects()))
-            .distinct()
-            .toList();
+    List<AuditEvent.Entry> parts = new ArrayList<>(withTheZones ? zone.trail() : List.of());
+    distinct.stream()
+        .map(each -> new AuditEvent.Entry(each.store.bareName, each.label.withoutSubjects()))
+        .distinct()
+        .forEach(parts::add);
     return gate.tryCheck(held, joined, distinct.get(0).store.name(), zone.id(), parts);
   }
 }

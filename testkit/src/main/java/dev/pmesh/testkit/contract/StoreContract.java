@@ -58,6 +58,9 @@ public abstract class StoreContract {
       categories:
         religion: {owner: privacy, allow: [matchmaking]}
         city: {owner: privacy, allow: ["*"]}
+        age: {owner: privacy, allow: ["*"]}
+      combinations:
+        - {all_of: [city, age], deny: [ads]}
       destinations:
         writer: {kind: service, carrier: true}
         matchmaking: {kind: service, purposes: [matchmaking]}
@@ -118,6 +121,11 @@ public abstract class StoreContract {
    */
   protected abstract void overwriteRaw(String key, String value, Fault fault) throws Exception;
 
+  /** Whether a look-up's key goes to the store's server, and not to a copy in the process. */
+  protected boolean sendsKeys() {
+    return true;
+  }
+
   @BeforeEach
   final void startMesh() throws Exception {
     store = createStore();
@@ -139,6 +147,28 @@ public abstract class StoreContract {
       assertThat(read(ADS, ads, BOB)).isEqualTo("paris [city]");
     }
     assertThat(mesh.audit().toString()).doesNotContain("quaker");
+  }
+
+  @Test
+  protected void twoReadsMakeNoForbiddenCombination() {
+    write(ANN, "paris", CITY);
+    write(BOB, "forty", "age");
+    try (Client ads = connect(ADS)) {
+      assertThat(read(ADS, ads, BOB)).isEqualTo("forty [age]");
+      assertBlocked(() -> labelled(ADS, ads, same -> List.of(same.get(ANN), same.get(BOB))));
+    }
+  }
+
+  @Test
+  protected void aLookUpsKeyIsCheckedIfItGoesToTheStore() {
+    mesh.apply(policy().replace("{carrier: true, ", "{purposes: [ads], "));
+    writing(mesh.label(CITY), client -> assertThat(client.get(ANN)).isEmpty());
+    Runnable byFaith = () -> writing(mesh.label(RELIGION), client -> client.get("quaker"));
+    if (sendsKeys()) {
+      assertBlocked(byFaith::run);
+    } else {
+      byFaith.run();
+    }
   }
 
   @Test
@@ -292,6 +322,7 @@ public abstract class StoreContract {
       mesh.erase(ANN);
       assertThat(orBlocked(() -> read(MATCHMAKING, reader, ANN))).doesNotContain("paris");
     }
+    assertThat(list(MATCHMAKING)).isEqualTo("[2] [city]");
     assertBlocked(() -> write(ANN, "oslo", CITY));
     writing(Label.PUBLIC, client -> client.remove(ANN));
     assertThat(read(MATCHMAKING, ANN)).startsWith(NONE);

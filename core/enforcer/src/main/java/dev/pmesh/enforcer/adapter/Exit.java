@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 public interface Exit {
   String name();
 
+  /** Denies a label now that {@link #begin} would deny later. It lets no byte leave. */
+  Decision<Void> precheck(Zone zone, Label label);
+
   /**
    * Checks a label and starts its hand-over. Should the process freeze in it, the kernel ends the
    * process before its lease.

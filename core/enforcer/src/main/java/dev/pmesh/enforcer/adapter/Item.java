@@ -13,13 +13,12 @@ public interface Item {
   /** Null if the item is removed or absent. A digest may stand for a large value. */
   byte @Nullable [] value();
 
-  /** The header or column of this name, in UTF-8. Null if it has none, or several. */
-  default byte @Nullable [] field(String name) {
-    return null;
-  }
+  /** A header, tag or further column. A member's id in one is in UTF-8. */
+  @SuppressWarnings("ArrayRecordComponent") // Fields are never compared.
+  record Field(String name, byte @Nullable [] value) {}
 
-  /** All else that a reader gets with it, such as headers' names and values. Seals cover it. */
-  default List<byte @Nullable []> metadata() {
+  /** All else that a reader gets with it, always in the same order. Its seal covers them. */
+  default List<Field> fields() {
     return List.of();
   }
 

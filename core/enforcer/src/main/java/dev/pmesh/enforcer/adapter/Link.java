@@ -42,7 +42,8 @@ public interface Link {
 
   /**
    * Checks a label on its way to the peer, which checks it again. Read the zone's label first, and
-   * send that, since it may rise. Bytes for a plain peer must go through its {@link #exit}.
+   * send that, since it may rise. It is refused for a plain peer, whose bytes go through its {@link
+   * #exit}.
    */
   Decision<Void> send(Zone zone, Label label);
 

@@ -55,9 +55,9 @@ public interface ReadBatch {
   boolean stands(List<Screened> items);
 
   /**
-   * The check that counts. It raises the zone by all the items' labels, and is blocked if their
-   * join is forbidden. If they no longer {@linkplain #stands stand}, it is refused for {@code
-   * STALE_POLICY}.
+   * The check that counts. It raises the zone by all the items' labels, and is blocked if this
+   * service may not have them together, or with the zone's. If they no longer {@linkplain #stands
+   * stand}, it is refused for {@code STALE_POLICY}.
    */
   Decision<Void> admit(Zone zone, List<Screened> items);
 }

@@ -6,6 +6,8 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 @CheckReturnValue
 public interface Store {
-  /** A write that has passed its check. */
+  /** The write of one item, which has passed its check. */
   interface Write {
     /**
      * The bytes to keep with the item: its label, and a checksum that ties that to the store's name
-     * and the item. Only its {@linkplain Item#metadata metadata} may have changed since the check.
+     * and the item. Only its {@linkplain Item#fields fields} may have changed since the check.
+     *
+     * @throws IllegalArgumentException if it has another key or value
      */
     byte[] seal(Item item);
 
+    /** What a transaction keeps of it. */
+    Uncommitted inTransaction();
+  }
+
+  /** A write that waits for its commit. Like writes are equal, so a set of them stays small. */
+  interface Uncommitted {
     /**
      * Whether the seal has all of a label that it can keep. Whether a transaction commits can
      * depend on all that the committing zone has read, so one whose write lacks that must abort.
@@ -77,7 +87,7 @@ public interface Store {
   Decision<Void> precheck(Zone zone, Label label, Item item);
 
   /** Checks the write of an item that has passed {@link #precheck}, under its final label. */
-  Decision<Write> prepareChecked(Zone zone, Label label);
+  Decision<Write> prepareChecked(Zone zone, Label label, Item item);
 
   /**
    * Seals a label with no check. That is only for a place which the policy does not list and which
@@ -85,8 +95,17 @@ public interface Store {
    * #admit}, since every {@link #read} of such a place is blocked.
    *
    * @throws RefusedException if there is no lease
+   * @throws IllegalStateException unless the store is append-only
    */
   byte[] sealUnchecked(Label label, Item item);
+
+  /**
+   * Checks a request that is about to go to the store's server, whose logs may keep its key or
+   * pattern. That has the zone's label. It counts no flow, as nothing is stored.
+   *
+   * @param item has the key that is asked for, if there is just one
+   */
+  Decision<Void> ask(Zone zone, Item item);
 
   /**
    * Checks an item that has come from the store, and raises the zone if it may be shown. One whose
@@ -106,12 +125,20 @@ public interface Store {
   Decision<Void> readAbsence(Zone zone, Item item);
 
   /**
-   * The same for a listing, a count or anything else that any item could have changed. That has the
-   * store-wide label, which covers all that was ever written, and is of unknown members.
+   * The same for a count or anything else that any item could have changed. That has the store-wide
+   * label, which covers all that was ever written, and is of unknown members.
    *
    * @throws IllegalStateException if the store is append-only
    */
   Decision<Void> readSummary(Zone zone);
+
+  /**
+   * As {@link #readSummary} for a listing. It gives the keys that may be shown, which leaves out
+   * those of erased members.
+   *
+   * @param items need no values
+   */
+  <K> Decision<List<K>> readKeys(Zone zone, List<K> keys, Function<K, Item> items);
 
   /** Checks a label of data from here against this service alone, and raises no zone. */
   Decision<Void> admit(Label label, String reference);

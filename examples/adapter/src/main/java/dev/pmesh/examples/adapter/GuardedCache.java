@@ -40,6 +40,7 @@ public final class GuardedCache {
 
   public Optional<String> get(String key) {
     Zone zone = boundary.zone();
+    store.ask(zone, item(key, null)).orThrow();
     Entry entry = client.get(key);
     if (entry == null) {
       store.readAbsence(zone, item(key, null)).orThrow();
@@ -57,14 +58,15 @@ public final class GuardedCache {
 
   public List<String> keys() {
     Zone zone = boundary.zone();
-    List<String> keys = client.keys();
-    store.readSummary(zone).orThrow();
-    return keys;
+    return store.readKeys(zone, client.keys(), key -> item(key, null)).orThrow();
   }
 
   /** The values of those keys that have one. If any is forbidden, the whole call is blocked. */
   public Map<String, String> getAll(List<String> keys) {
     Zone zone = boundary.zone();
+    for (String key : keys) {
+      store.ask(zone, item(key, null)).orThrow();
+    }
     List<@Nullable Entry> entries = client.getAll(keys);
     ReadBatch batch = boundary.newReadBatch();
     batch.refresh();

@@ -36,7 +36,7 @@ final class Transactions {
    */
   private static final Pattern STREAMS = Pattern.compile("-StreamThread-\\d+-producer$");
 
-  private record Write(Link writer, Store.Write sealed) {}
+  private record Write(Link writer, Store.Uncommitted sealed) {}
 
   private static final class Open {
     final Set<Write> writes = ConcurrentHashMap.newKeySet();
@@ -74,7 +74,7 @@ final class Transactions {
   void wrote(@Nullable String id, Link writer, Store.Write sealed) {
     Open transaction = id == null ? null : open.get(id);
     if (transaction != null) {
-      transaction.writes.add(new Write(writer, sealed));
+      transaction.writes.add(new Write(writer, sealed.inTransaction()));
     }
   }
 

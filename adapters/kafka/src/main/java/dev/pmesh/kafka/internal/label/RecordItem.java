@@ -1,8 +1,5 @@
 package dev.pmesh.kafka.internal.label;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.collect.ImmutableList;
 import dev.pmesh.enforcer.adapter.Item;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,22 +65,15 @@ public abstract class RecordItem implements Item {
   abstract Headers headers();
 
   @Override
-  public final byte @Nullable [] field(String name) {
-    List<Header> found = ImmutableList.copyOf(headers().headers(name));
-    return found.size() == 1 ? found.get(0).value() : null;
-  }
-
-  @Override
-  public final List<byte @Nullable []> metadata() {
+  public final List<Field> fields() {
     List<Header> all = FetchedHeaders.all(headers());
     if (all.isEmpty() || (all.size() == 1 && FetchedHeaders.isLabel(all.get(0)))) {
       return List.of();
     }
-    List<byte @Nullable []> parts = new ArrayList<>(2 * all.size());
+    List<Field> parts = new ArrayList<>(all.size());
     for (Header header : all) {
       if (!FetchedHeaders.isLabel(header)) {
-        parts.add(header.key().getBytes(UTF_8));
-        parts.add(header.value());
+        parts.add(new Field(header.key(), header.value()));
       }
     }
     return parts;

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * is sent: if the label has risen, the transaction is aborted, for its sender to make again.
  */
 final class Uncommitted implements Attempt.Holder {
-  private record Write(Zone zone, Label label, Topic topic, Store.Write sealed) {
+  private record Write(Zone zone, Label label, Topic topic, Store.Uncommitted sealed) {
     Write(Checked record) {
-      this(record.zone, record.label, record.topic, record.write);
+      this(record.zone, record.label, record.topic, record.write.inTransaction());
     }
   }
 

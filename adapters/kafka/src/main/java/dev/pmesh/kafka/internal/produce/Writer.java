@@ -187,7 +187,12 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
   public Future<RecordMetadata> sendDecided(
       Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
     Topic topic = kafka.topic(record.topic());
-    Store.Write write = topic.store.prepareChecked(zone, label).orThrow();
+    Store.Write write =
+        topic
+            .store
+            .prepareChecked(
+                zone, label, RecordItem.of(record.key(), record.value(), record.headers()))
+            .orThrow();
     return wire.send(new Checked(record, record, zone, label, topic, write).forTheClient());
   }
 

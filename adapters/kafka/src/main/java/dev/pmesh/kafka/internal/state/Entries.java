@@ -196,9 +196,9 @@ public final class Entries implements AutoCloseable {
   }
 
   /** Counts no flow for a write that is allowed, since its send will. */
-  private void requireTaken(Zone zone, Label label) {
+  private void requireTaken(Zone zone, Label label, Item item) {
     if (!topic.store.rules().takes(label)) {
-      topic.store.prepareChecked(zone, label).orThrow();
+      topic.store.prepareChecked(zone, label, item).orThrow();
     }
   }
 
@@ -226,7 +226,7 @@ public final class Entries implements AutoCloseable {
       if (!asked.contains(write.key())) {
         label = label.apartFromConsent();
       }
-      requireTaken(attempt.zone, label);
+      requireTaken(attempt.zone, label, Item.of(write.key().get(), entry.value));
       return new Change(write.zone(), write.key(), new Entry(label, entry.value));
     }
 

@@ -33,7 +33,7 @@ record ItemSubject(Consent consent, String by) {
         Long id = number(key);
         yield id == null || key == null ? Subjects.UNKNOWN : of(id, key);
       }
-      default -> ofText(item.field(Consent.header(by)));
+      default -> ofText(field(item));
     };
   }
 
@@ -46,12 +46,26 @@ record ItemSubject(Consent consent, String by) {
         Long id = number(item.key());
         yield id != null && consent.isErased(id.toString());
       }
-      default -> isErased(item.field(Consent.header(by)));
+      default -> isErased(field(item));
     };
   }
 
   private boolean isErased(byte @Nullable [] id) {
     return id != null && consent.isErased(new String(id, UTF_8));
+  }
+
+  private byte @Nullable [] field(Item item) {
+    String name = Consent.header(by);
+    Item.Field found = null;
+    for (Item.Field field : item.fields()) {
+      if (field.name().equals(name)) {
+        if (found != null) {
+          return null;
+        }
+        found = field;
+      }
+    }
+    return found == null ? null : found.value();
   }
 
   private @Nullable Long number(byte @Nullable [] key) {

@@ -1,5 +1,7 @@
 package dev.pmesh.enforcer.internal.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pmesh.enforcer.Seal;
 import dev.pmesh.enforcer.adapter.Item;
 import dev.pmesh.policy.Label;
@@ -121,9 +123,10 @@ public final class Stamp {
     crc.update(bytes, checksumAt, bytes.length - checksumAt);
     add(crc, length, item.key());
     add(crc, length, item.value());
-    List<byte @Nullable []> others = item.metadata();
+    List<Item.Field> others = item.fields();
     for (int i = 0; i < others.size(); i++) {
-      add(crc, length, others.get(i));
+      add(crc, length, others.get(i).name().getBytes(UTF_8));
+      add(crc, length, others.get(i).value());
     }
     return (int) crc.getValue();
   }

@@ -94,9 +94,12 @@ public final class StoreRules implements Store.Rules {
    */
   public Label labelOfAnswer(Item item, Label own) {
     Label label = labelOf(item, own);
-    return subject != null && item.value() == null && hasErasedKeys() && subject.isErased(item)
-        ? label.apartFromConsent()
-        : label;
+    return item.value() == null && namesErasedMember(item) ? label.apartFromConsent() : label;
+  }
+
+  /** Whether its key or field does, whatever its value. */
+  public boolean namesErasedMember(Item item) {
+    return subject != null && consent.hasErasures() && subject.isErased(item);
   }
 
   /** The label of what all items could have changed, from the store-wide one. */
@@ -125,8 +128,8 @@ public final class StoreRules implements Store.Rules {
   }
 
   /** Whether an item's seal says whose it is, and so has all its members. */
-  public boolean leavesMembersToTheLabel(@Nullable Item item) {
-    return subject == null || (item != null && subject.isLeftToTheLabel(item));
+  public boolean leavesMembersToTheLabel(Item item) {
+    return subject == null || subject.isLeftToTheLabel(item);
   }
 
   /** What an item's seal holds of a label. */
