@@ -27,7 +27,7 @@ The analysis already tied a written column to a scan, for the marks of consent. 
 
 ## When rows may be deleted
 
-A wrong delete is a loss, and a table can keep the ids of members and of products in one column. So a column counts only if it came with the table's making, or if the table is a client's own and every copy into it agrees. Every arm of a set operation must give members' ids.
+A wrong delete is a loss, and a table can keep the ids of members and of products in one column. So a column counts only if a client made the table, and every copy into it agrees. At first the making alone decided, and a city that was copied in later went with the member of its number. Every arm of a set operation must give members' ids.
 An operator's table is never guessed at: the erasure fails, and names it.
 
 A rank or a count takes no value from other rows, so such a copy is clean once her row has gone. Any other window function, a second use of a `WITH` query, or an untied scan may have put her values in another's row.

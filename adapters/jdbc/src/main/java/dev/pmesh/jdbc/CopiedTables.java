@@ -232,15 +232,18 @@ final class CopiedTables {
 
   /**
    * The column by which rows may be deleted. One that has other things' ids in some rows will not
-   * do, so it is the making of a table that decides, or else all copies into it.
+   * do, so all copies into the table must agree, and a client must have made it.
    */
   private @Nullable String column(Node node, List<Entry> writes) {
-    List<Entry> made = writes.stream().filter(it -> it.kind() == Kind.CREATE).toList();
-    List<Entry> deciding =
-        !made.isEmpty() || !node.name.startsWith(OwnTables.PREFIX) || node.held.predates()
-            ? made
-            : writes.stream().filter(it -> it.kind() == Kind.INSERT).toList();
-    List<List<String>> candidates = deciding.stream().map(it -> memberColumns(node, it)).toList();
+    boolean own = node.name.startsWith(OwnTables.PREFIX) && !node.held.predates();
+    if (!own && writes.stream().noneMatch(it -> it.kind() == Kind.CREATE)) {
+      return null;
+    }
+    List<List<String>> candidates =
+        writes.stream()
+            .filter(it -> it.kind() != Kind.UPDATE)
+            .map(it -> memberColumns(node, it))
+            .toList();
     return candidates.stream()
         .flatMap(List::stream)
         .filter(column -> candidates.stream().allMatch(some -> some.contains(column)))
@@ -252,7 +255,11 @@ final class CopiedTables {
 
   /** Those in which a write puts members' ids, and in a set operation no others. */
   private List<String> memberColumns(Node node, Entry write) {
-    Predicate<Link> ofMember = link -> source(link).namesMemberIn(link.sourceColumn());
+    Predicate<Link> ofMember =
+        link ->
+            source(link).equals(node)
+                ? link.sourceColumn().equals(link.column())
+                : source(link).namesMemberIn(link.sourceColumn());
     return write.links().stream()
         .filter(link -> link.tie() != Tie.READ && link.tie() != Tie.SET)
         .filter(ofMember)

@@ -89,6 +89,8 @@ class ErasedCopiesTest extends OnOwnDatabase {
           t_c_#   | CREATE TABLE t_1_# AS SELECT id FROM members; CREATE TABLE t_c_# AS SELECT t_1_#.id, faith FROM t_1_# JOIN members m ON m.id = t_1_#.id
           t_c_#   | CREATE TABLE t_c_# AS SELECT id, name AS faith FROM members; UPDATE t_c_# SET faith = m.faith FROM members m WHERE m.id = t_c_#.id
           t_d_#   | CREATE TABLE t_c_# AS SELECT id, faith FROM members; ALTER TABLE t_c_# RENAME id TO who; ALTER TABLE t_c_# RENAME TO t_d_#
+          t_c_#   | CREATE TABLE t_c_# AS SELECT id, faith FROM members WHERE id = 1; INSERT INTO t_c_# SELECT id, faith FROM members WHERE id > 1
+          t_c_#   | CREATE TABLE t_c_# AS SELECT id, faith FROM members; INSERT INTO t_c_# SELECT id, faith FROM t_c_# WHERE id = 2
           own_a_# | INSERT INTO own_a_# SELECT id, faith FROM members
           t_c_#   | INSERT INTO own_a_# SELECT * FROM t_faiths; CREATE TABLE t_c_# AS TABLE own_a_#
           """),
@@ -117,8 +119,11 @@ class ErasedCopiesTest extends OnOwnDatabase {
           t_c_#      | 6 | CREATE TABLE t_c_# AS WITH m AS (TABLE members) SELECT a.id, b.faith FROM m a, m b
           t_c_#      | 2 | CREATE TABLE t_1_# AS SELECT id, lag(faith) OVER (ORDER BY id) FROM members; CREATE TABLE t_c_# AS TABLE t_1_#; DROP TABLE t_1_#
           t_c_#      | 4 | CREATE TABLE t_c_# AS SELECT id, faith FROM members UNION ALL SELECT id, name FROM t_cities
+          t_c_#      | 4 | CREATE TABLE t_c_# AS SELECT id, faith FROM members; INSERT INTO t_c_# SELECT id, name FROM t_cities
           t_c_#      | 3 | CREATE TABLE t_c_# AS SELECT id, faith FROM members; UPDATE t_c_# SET id = 4 - id - 1
           t_c_#      | 2 | CREATE TABLE t_c_# AS SELECT id, faith FROM members; UPDATE t_c_# SET faith = (SELECT faith FROM members WHERE id = 2)
+          t_c_#      | 2 | CREATE TABLE t_c_# AS SELECT id, faith FROM members WHERE id < 3; WITH d AS (DELETE FROM t_c_# RETURNING id, faith) INSERT INTO t_c_# SELECT id + 10, faith FROM d
+          t_c_#      | 4 | CREATE TABLE t_c_# AS SELECT id, faith FROM members WHERE id < 3; WITH d AS (UPDATE t_c_# SET faith = upper(faith) RETURNING id, faith) INSERT INTO t_c_# SELECT id + 10, faith FROM d
           t_a_#      | 4 | INSERT INTO t_a_# VALUES (2, 'a product'); INSERT INTO t_a_# SELECT id, faith FROM members
           own_a_#    | 4 | INSERT INTO own_a_# SELECT id, name FROM t_cities; INSERT INTO own_a_# SELECT id, faith FROM members
           """);

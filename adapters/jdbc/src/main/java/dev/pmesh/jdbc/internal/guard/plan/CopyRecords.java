@@ -107,7 +107,9 @@ public final class CopyRecords {
   public static List<Link> links(Plan plan, Relation written) {
     Set<Link> links = new LinkedHashSet<>();
     List<Scan> scans =
-        plan.analysis().scans().stream().filter(scan -> !isOfWrittenRows(scan, written)).toList();
+        plan.analysis().scans().stream()
+            .filter(scan -> !isOfWrittenRows(scan, written) || isFedBack(plan, scan))
+            .toList();
     boolean mixes =
         scans.stream()
             .flatMap(it -> it.ties().stream())
@@ -144,6 +146,14 @@ public final class CopyRecords {
 
   private static boolean isOfWrittenRows(Scan scan, Relation written) {
     return scan.target() && scan.table().equals(written);
+  }
+
+  /** Whether a write inside WITH returns its rows, which another may put into the same table. */
+  private static boolean isFedBack(Plan plan, Scan scan) {
+    return plan.analysis().kind() == Kind.COMPOUND
+        && scan.place() == Scan.Place.RETURNED
+        && plan.analysis().changes().stream().filter(it -> it.table().equals(scan.table())).count()
+            > 1;
   }
 
   /** Whether an upsert may update a row that has another value in the column. */
