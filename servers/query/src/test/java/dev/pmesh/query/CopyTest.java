@@ -31,8 +31,9 @@ class CopyTest extends OnEngine {
           operator,
           """
           CREATE TYPE public.mood AS ENUM ('glad'); CREATE DOMAIN public.brief AS varchar(5);
+          CREATE DOMAIN public.remark AS public.brief;
           CREATE TABLE public.t_replies (id bigint PRIMARY KEY, parent int REFERENCES public.t_replies,
-            body public.brief, mood public.mood, tags int[], wait interval day)""");
+            body public.remark, mood public.mood, tags int[], wait interval day)""");
       Enrolment.add(operator, List.of("public.t_replies"));
     }
   }

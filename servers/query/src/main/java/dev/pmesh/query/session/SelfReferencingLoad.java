@@ -23,9 +23,11 @@ final class SelfReferencingLoad implements AutoCloseable {
   /** With no modifier or domain, to which a cast would cut a value that the column rejects. */
   private static final String BARE_TYPES =
       """
-      SELECT attname, format_type(CASE typtype WHEN 'd' THEN typbasetype ELSE t.oid END, -1)
-      FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-      WHERE attrelid = ?::int8::oid AND EXISTS (SELECT 1 FROM pg_constraint WHERE conrelid = attrelid AND confrelid = attrelid)""";
+      WITH RECURSIVE typed (col, typ) AS (
+        SELECT attname, atttypid FROM pg_attribute
+        WHERE attrelid = ?::int8::oid AND EXISTS (SELECT 1 FROM pg_constraint WHERE conrelid = attrelid AND confrelid = attrelid)
+        UNION ALL SELECT col, typbasetype FROM typed JOIN pg_type t ON t.oid = typ WHERE typtype = 'd')
+      SELECT col, format_type(typ, -1) FROM typed JOIN pg_type t ON t.oid = typ WHERE typtype <> 'd'""";
 
   private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
   private static final int BYTES_PER_VALUE = 64;
