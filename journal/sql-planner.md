@@ -41,8 +41,23 @@ So the guard judges what the server gets, and batches with times or JSON run as 
 If each filtered table's member column is bounded, the guard looks those keys up and sends the admitted ones. All others are left out, so a wrong bound could lose rows but never show one.
 Whether to try without the list needs only the number of withdrawals, which the sets now keep. An aggregate over a whole table still sends them all: that needs the choices in the database.
 
+## Figures
+
+From `ConsentThroughput`: one connection, 3 million withdrawals and 100 more a second, three alternating runs on a noisy machine. Medians, each second.
+
+| | Before | After | After, with no consent or no withdrawals |
+| --- | --- | --- | --- |
+| Upserts, each added in its member's zone | 1,400 | 20,600 | 47,200 |
+| Queries of a range of members | 3.7 | 581 | 475 |
+| Totals of such a range | 1.3 | 550 | 449 |
+
+The goal for upserts was 0.8 of the rate with no consent, and the three runs gave 0.32, 0.67 and 0.35.
+Without consent, a lookup, insert or upsert takes 2 to 4 µs more of the client's 50, by thread time with both versions running at once.
+
 ## What went wrong
 
+- The guard was to end smaller. It has 12,560 lines of code, as it had before the planner, and 12,120 at the last release, which had no record of copies.
 - I expected the planner alone to save 400 lines. It added 100: a duty is now named three times, in the enum, the planner and the switch, and that costs about what the copies did.
 - A batch of one entry now commits by itself. `CombinationsTest` had used one to get a transaction, and uses two rows instead.
 - One hashed id in 64 has the top bits of a padded number. A second try left out only its "unpadded" key, so the row came again, and under `LIMIT` the result was short. It sends both.
+- Two caches by plan became weak maps, to keep the planner pure. That tripled the cost of a cached check, and only a benchmark showed it. They are fields of the plan again.
