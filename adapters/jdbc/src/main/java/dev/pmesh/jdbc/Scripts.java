@@ -72,6 +72,12 @@ final class Scripts {
       "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel) OR pmesh.was_switched_off(rel)"
           + " OR pmesh.was_unhooked(rel) OR pmesh.unexplained(rel) <> '{}' OR EXISTS (SELECT FROM pmesh.misfits(rel))";
 
+  /** Its row could then not be changed, as it has no key. */
+  private static final String IS_PUBLISHED =
+      """
+      SELECT 1 FROM pg_publication, pg_class c
+      WHERE puballtables AND c.oid = 'pmesh.installation'::regclass AND relreplident <> 'f'""";
+
   private static final String OPEN_TABLES = "SELECT pmesh.ajar()::oid";
 
   private static final String GRANTS =
@@ -139,6 +145,11 @@ final class Scripts {
     }
     run(operator, List.of("events.sql"));
     catchUp(operator);
+    if (!access.run(IS_PUBLISHED).isEmpty()) {
+      Locks.briefly(
+          operator,
+          "SET LOCAL pmesh.busy = on; ALTER TABLE pmesh.installation REPLICA IDENTITY FULL");
+    }
     run(operator, List.of("reloaded.sql"));
     Roles.share(operator, GRANTS + (Roles.admitGuardRole(operator) ? "" : " WHERE relacl IS NULL"));
     for (List<String> some :

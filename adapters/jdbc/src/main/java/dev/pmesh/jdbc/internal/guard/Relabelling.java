@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Decision.Debt;
 import dev.pmesh.jdbc.internal.guard.Decision.Extent;
 import dev.pmesh.jdbc.internal.guard.check.TableChecks;
+import dev.pmesh.jdbc.internal.guard.plan.CapturedRows;
 import dev.pmesh.jdbc.internal.guard.plan.WrittenKeys;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries;
@@ -278,14 +279,20 @@ record Relabelling(Session session, List<Debt> debts) {
 
   private boolean isAllowed(Debt debt, Access rows) throws SQLException {
     Policy policy = session.readers().gate().policy();
-    return outcomes(debt, rows).stream().allMatch(row -> debt.table().mayHold(policy, row));
+    for (Label row : outcomes(debt, rows)) {
+      CapturedRows streamed = CapturedRows.of(debt.table(), row);
+      if (!debt.table().mayHold(policy, row) || (streamed != null && !streamed.mayPass(policy))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The labels that the rows would have, as far as that matters to their table. */
   private List<Label> outcomes(Debt debt, Access rows) throws SQLException {
     List<Label> labels = new ArrayList<>(List.of(debt.label()));
     Policy policy = session.readers().gate().policy();
-    if (debt.keys() != null && !debt.table().store().under(policy).carrier()) {
+    if (debt.keys() != null && !debt.table().takesAnyRow(policy)) {
       String query = new WrittenKeys(debt.table().table()).labels().text();
       for (String row : rows.run(query, "[" + debt.keys() + "]")) {
         labels.add(debt.label().join(StoredLabel.parse(row).label()));

@@ -244,7 +244,7 @@ final class Run {
         Table table = whole.table();
         if (table.relation().equals(change.table()) && !change.columns().isEmpty()) {
           Label ofColumns = table.source(policy, change.columns());
-          transaction().holdings().add(gate, whole, ofColumns);
+          transaction().holdings().add(gate, whole, Label.PUBLIC, ofColumns);
           given.note(readers, table, ofColumns.join(table.source(policy).orElse(Label.PUBLIC)));
         }
       }
@@ -387,17 +387,17 @@ final class Run {
 
   private void holdRows() throws SQLException {
     WritePlan write = write();
-    Label least = held.join(write.sources().ofColumns(gate.policy()));
+    Label ofColumns = write.sources().ofColumns(gate.policy());
     if (write.isSelfLabelled() || write.target() < 0) {
       // Each has taken in its key's tombstone.
       for (String text : answer.written()) {
         Label row = StoredLabel.parse(text).label();
         write.table().covered(row);
-        transaction().holdings().add(gate, write.whole(), least.join(row));
+        transaction().holdings().add(gate, write.whole(), held.join(row), ofColumns);
       }
     } else if (answer.count() > 0) {
       Label rows = answer.inputs().get(write.target()).label();
-      transaction().holdings().add(gate, write.whole(), least.join(rows));
+      transaction().holdings().add(gate, write.whole(), held.join(rows), ofColumns);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.check.Clearance;
 import dev.pmesh.jdbc.internal.guard.check.Readers;
 import dev.pmesh.jdbc.internal.guard.check.TableChecks;
+import dev.pmesh.jdbc.internal.guard.plan.CapturedRows;
 import dev.pmesh.jdbc.internal.guard.plan.CopyRecords;
 import dev.pmesh.jdbc.internal.guard.plan.Entry;
 import dev.pmesh.jdbc.internal.guard.plan.Parameters;
@@ -13,6 +14,7 @@ import dev.pmesh.jdbc.internal.guard.plan.Plan;
 import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
 import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.jdbc.internal.guard.plan.Strangers;
+import dev.pmesh.jdbc.internal.store.ChangeCapture;
 import dev.pmesh.jdbc.internal.store.Copies;
 import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.policy.Label;
@@ -52,8 +54,12 @@ record TableCreation(Session session, Plans plans, Plan plan, Entry entry) {
     inputs.countInto(table);
     boolean marks = haveStrangers(table, rows);
     Label label = marks ? checks.marked(read) : read;
-    CapturedWrites.checkNewTable(
-        session, plans.schema().capture(), created.displayName(), table, label);
+    ChangeCapture capture = plans.schema().capture();
+    capture.refresh(session.access());
+    if (capture.takesAllTables()) {
+      String sink = capture.sinkOf(created.displayName());
+      session.transaction().holdings().add(gate, new CapturedRows(sink, table.name(), null, label));
+    }
     String text = StoredLabel.textOfCopy(label);
     return session
         .transaction()

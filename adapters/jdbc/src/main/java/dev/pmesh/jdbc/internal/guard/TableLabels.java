@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.check.TableChecks;
+import dev.pmesh.jdbc.internal.guard.plan.CapturedRows;
 import dev.pmesh.jdbc.internal.guard.plan.Input;
 import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.Access;
@@ -66,9 +67,11 @@ record TableLabels(Session session, Plans plans, Input whole) {
    * consumer skip its record.
    */
   void raiseHighWater(Label label) throws SQLException {
-    CapturedWrites.check(session, whole, label);
     Gate gate = session.readers().gate();
     Table table = whole.table();
+    if (table.mayBeCaptured()) {
+      checkCaptured(label);
+    }
     boolean rises = !table.highWater().covers(label.anonymous());
     String sink = table.openTo();
     if (sink != null && (rises || !whole.suitsOpenSink(gate.policy(), label))) {
@@ -93,6 +96,19 @@ record TableLabels(Session session, Plans plans, Input whole) {
     }
     if (rises) {
       session.database().raise(session.beside(), plans.schema(), table, label.anonymous());
+    }
+  }
+
+  /** The write may change any row, and another guard may have raised that. */
+  private void checkCaptured(Label label) throws SQLException {
+    Table table = whole.table();
+    table.capture().refresh(session.beside());
+    if (table.capture().columns(table).isPresent()) {
+      Label most = storedHighWater(table, session.beside()).join(label);
+      CapturedRows rows = CapturedRows.of(whole, most);
+      if (rows != null) {
+        session.transaction().holdings().add(session.readers().gate(), rows);
+      }
     }
   }
 

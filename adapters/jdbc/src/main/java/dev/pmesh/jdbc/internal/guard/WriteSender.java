@@ -241,7 +241,7 @@ final class WriteSender {
   private boolean pipelined(List<Entry> portion, int from) throws SQLException {
     WritePlan plan = run.write();
     Policy policy = session.readers().gate().policy();
-    if (!plan.isShort() || (plan.isBlind() && !plan.whole().store().under(policy).carrier())) {
+    if (!plan.isShort() || (plan.isBlind() && !plan.whole().takesAnyRow(policy))) {
       return false;
     }
     Form form = steps.form().as(Sent.PIPELINED, null);

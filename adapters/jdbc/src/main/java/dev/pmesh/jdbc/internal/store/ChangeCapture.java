@@ -24,7 +24,10 @@ public final class ChangeCapture {
 
   private static final String ALL_COLUMNS = "";
 
-  /** Only {@code pgoutput} keeps to publications. They can list columns from PostgreSQL 15 on. */
+  /**
+   * Only {@code pgoutput} keeps to publications. From PostgreSQL 15 on they can list columns, and
+   * have a row filter, which may tell of any.
+   */
   private static final String CAPTURED =
       """
       SELECT 0::int8, '' FROM pg_publication WHERE puballtables
@@ -32,7 +35,7 @@ public final class ChangeCapture {
       UNION SELECT coalesce(pg_partition_root(t.relid), t.relid)::oid::int8, coalesce(attname, '')
       FROM (SELECT pubname FROM pg_publication WHERE NOT puballtables OFFSET 0) p
       CROSS JOIN pg_get_publication_tables(pubname) t LEFT JOIN pg_attribute ON attrelid = t.relid
-        AND to_jsonb(t) -> 'attrs' @> to_jsonb(attnum)""";
+        AND to_jsonb(t) -> 'attrs' @> to_jsonb(attnum) AND to_jsonb(t) ->> 'qual' IS NULL""";
 
   private record Seen(long nanos, SetMultimap<Long, String> columns) {}
 

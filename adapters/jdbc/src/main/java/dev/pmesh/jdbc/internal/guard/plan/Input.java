@@ -87,6 +87,11 @@ public record Input(
         || destination.letsThrough(Whose.nobodys(policy, held(policy, row)));
   }
 
+  /** Whether no label can keep a row from being written, as it goes only to checked readers. */
+  public boolean takesAnyRow(Policy policy) {
+    return store.under(policy).carrier() && table.capture().columns(table).isEmpty();
+  }
+
   /**
    * False if the table is open, and the policy's sink for its clients does not admit such a row.
    * Also if its changes may be captured, which takes a check of its own.
