@@ -61,3 +61,4 @@ Without consent, a lookup, insert or upsert takes 2 to 4 µs more of the client'
 - A batch of one entry now commits by itself. `CombinationsTest` had used one to get a transaction, and uses two rows instead.
 - One hashed id in 64 has the top bits of a padded number. A second try left out only its "unpadded" key, so the row came again, and under `LIMIT` the result was short. It sends both.
 - Two caches by plan became weak maps, to keep the planner pure. That tripled the cost of a cached check, and only a benchmark showed it. They are fields of the plan again.
+- The release undid a combined batch in auto-commit mode by rolling back, and the one sender does so with a savepoint. Under `autosave=always` that failed, with no label, just when an entry met no row: a leak that an independent tester found within the hour. No test had crossed the driver's settings with a batch that gives way; `DriverSettingsTest` now does.

@@ -119,6 +119,45 @@ class DriverSettingsTest extends OnDatabase {
   }
 
   @Test
+  void aLargeBatchGivesEachEntrysCountUnderAutosave() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (7)");
+    try (GuardedDataSource source = guard("autosave=always");
+        Connection app = source.getConnection();
+        Scope zone = site.enter("app");
+        PreparedStatement insert =
+            app.prepareStatement("INSERT INTO notes (id) VALUES (?) ON CONFLICT DO NOTHING")) {
+      for (long id = 0; id < 250; id++) {
+        insert.setLong(1, id);
+        insert.addBatch();
+      }
+      assertThat(Arrays.stream(insert.executeBatch()).sum()).isEqualTo(249);
+    }
+    assertThat(site.admin("SELECT count(*) FROM notes")).containsExactly("250");
+  }
+
+  @Test
+  void aBatchUnderAutosaveBlocksAWrongGuessAsItDoesTheRightOne() throws SQLException {
+    site.create("CREATE TABLE t_replies (id bigint PRIMARY KEY REFERENCES notes)");
+    site.write("INSERT INTO notes (id, body) VALUES (1, 'sikh')", "religion");
+    site.write("INSERT INTO notes (id, body) VALUES (2, 'open')");
+    PGSimpleDataSource driver = with(site.plain(Role.SERVICE, "ads"), "autosave=always");
+    for (String guess : List.of("quaker", "sikh")) {
+      try (GuardedDataSource source = new GuardedDataSource(site.mesh.enforcer("ads"), driver);
+          Connection ads = source.getConnection();
+          Scope zone = site.enter("ads");
+          PreparedStatement update =
+              ads.prepareStatement("UPDATE notes SET n = 1 WHERE id = ? AND body = ?")) {
+        for (long id = 1; id <= 2; id++) {
+          update.setLong(1, id);
+          update.setString(2, id == 1 ? guess : "open");
+          update.addBatch();
+        }
+        assertBlocked(update::executeBatch);
+      }
+    }
+  }
+
+  @Test
   void othersAreRefusedByName() throws SQLException {
     for (Map.Entry<String, String> refused : REFUSED.entrySet()) {
       try (GuardedDataSource source = guard(refused.getKey())) {

@@ -91,7 +91,9 @@ final class WriteSender {
   }
 
   private void send(List<Entry> portion, int from) throws SQLException {
-    if (portion.size() > 1 && (combined(portion, from) || pipelined(portion, from))) {
+    // The driver's own savepoints would get in the way of the one that a combined write has.
+    if (portion.size() > 1
+        && (transaction.unsaved(() -> combined(portion, from)) || pipelined(portion, from))) {
       return;
     }
     for (int i = 0; i < portion.size(); i++) {
