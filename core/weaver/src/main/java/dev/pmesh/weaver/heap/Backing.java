@@ -8,7 +8,9 @@ import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,9 +21,12 @@ import java.util.HashSet;
 import java.util.Hashtable;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -182,31 +187,38 @@ final class Backing {
     return BY_CLASS.get(type);
   }
 
-  /** Tells {@link PlainObjects} of its classes, the commonest first. */
+  /** Tells {@link PlainObjects} of its classes. */
   @SuppressWarnings("UnnecessaryStringBuilder") // It is there for its class.
   static void listThePlain() {
     List<Object> samples =
-        List.of(
-            ByteBuffer.allocate(0),
-            new byte[0],
-            new ArrayList<>(),
-            new HashMap<>(),
-            List.of(1, 2, 3),
-            List.of(1),
-            "",
-            new ArrayList<>().iterator(),
-            List.of(1).iterator(),
-            Map.of(1, 1, 2, 2),
-            new LinkedHashMap<>(),
-            new ConcurrentHashMap<>(),
-            new HashSet<>(),
-            new EnumMap<>(Role.class),
-            Collections.unmodifiableMap(new HashMap<>()),
-            new StringBuilder());
-    for (int i = 0; i < samples.size(); i++) {
-      Class<?> type = samples.get(i).getClass();
-      Memory.LINKED.listAsPlain(i, type, of(type).link);
+        new ArrayList<>(List.of(ByteBuffer.allocate(0), new byte[0], "", new StringBuilder()));
+    List<Collection<?>> collections =
+        new ArrayList<>(
+            List.of(
+                new ArrayList<>(),
+                List.of(1),
+                List.of(1, 2, 3),
+                Set.of(1),
+                Set.of(1, 2, 3),
+                Arrays.asList(1, 2),
+                Collections.unmodifiableList(new ArrayList<>()),
+                new ArrayDeque<>(),
+                new PriorityQueue<>(),
+                new HashSet<>(),
+                new LinkedHashSet<>()));
+    for (Map<?, ?> map : List.of(new HashMap<>(Map.of(1, 1)), new LinkedHashMap<>(Map.of(1, 1)))) {
+      samples.addAll(List.of(map, map.entrySet().iterator().next()));
+      collections.addAll(List.of(map.keySet(), map.values(), map.entrySet()));
     }
+    samples.addAll(
+        List.of(
+            Map.of(1, 1, 2, 2),
+            new TreeMap<>(),
+            new ConcurrentHashMap<>(),
+            new EnumMap<>(Role.class),
+            Collections.unmodifiableMap(new HashMap<>())));
+    collections.forEach(each -> samples.addAll(List.of(each, each.iterator())));
+    samples.forEach(each -> Memory.LINKED.listAsPlain(each.getClass(), of(each.getClass()).link));
   }
 
   private static boolean holdsContents(Class<?> type) {
@@ -403,11 +415,11 @@ final class Backing {
     Object each = holder;
     for (int depth = 1; depth < MAX_DEPTH; depth++) {
       Object next = backing.next(each);
+      if (backing.type.getClassLoader() != null || (next != null && !backing.container)) {
+        break;
+      }
       if (next == null) {
         return each;
-      }
-      if (!backing.container || backing.type.getClassLoader() != null) {
-        break;
       }
       each = next;
       backing = backing.ofNext(next);

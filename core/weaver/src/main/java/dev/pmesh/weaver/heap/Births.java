@@ -32,8 +32,9 @@ import org.objectweb.asm.tree.MultiANewArrayInsnNode;
 import org.objectweb.asm.tree.analysis.BasicValue;
 
 /**
- * Has the arrays and containers that a method makes {@linkplain Headers marked} as its request's,
- * unless no other code ever has them. Those that are made to be shared between threads get no mark.
+ * Has the arrays, containers and builders that a method makes {@linkplain Headers marked} as its
+ * request's, unless no other code ever has them. Those that are made to be shared between threads
+ * get no mark.
  */
 final class Births {
   /** Those that have their contents themselves. */
@@ -56,6 +57,7 @@ final class Births {
   private static final Set<Class<?>> WRAPPERS =
       Set.of(HashSet.class, LinkedHashSet.class, TreeSet.class);
 
+  private static final String BUILDER = "Builder";
   private static final Set<String> HOLDERS_BY_NAME = namesOf(HOLDERS);
   private static final Set<String> WRAPPERS_BY_NAME = namesOf(WRAPPERS);
 
@@ -76,7 +78,9 @@ final class Births {
   }
 
   static boolean mayHaveAMark(Class<?> type) {
-    return type.isArray() || HOLDERS.contains(type);
+    return type.isArray()
+        || HOLDERS.contains(type)
+        || (type.getClassLoader() != null && type.getName().endsWith(BUILDER));
   }
 
   /** The {@linkplain JdkWeaver#kindsOf kinds} of all that may have one. */
@@ -130,10 +134,18 @@ final class Births {
         after(body, step, "bornBuffer");
       } else if (call.name.equals("collect") && groups(body, step)) {
         after(body, step, "adoptGroups");
-      } else if (MAY_MAKE.matcher(method).matches()) {
+      } else if (MAY_MAKE.matcher(method).matches() || givesABuilder(body, call)) {
         after(body, step, "adopt");
       }
     }
+  }
+
+  /** One of a library with no barriers, such as protobuf's. It is one place. */
+  private static boolean givesABuilder(Body body, MethodInsnNode call) {
+    return call.desc.endsWith(BUILDER + ";")
+        && (call.name.equals("builder") || call.name.endsWith(BUILDER))
+        && !call.owner.startsWith("java/")
+        && Outline.of(Type.getReturnType(call.desc).getInternalName(), body.loader) == null;
   }
 
   private static boolean groups(Body body, Body.Step step) {

@@ -54,7 +54,6 @@ final class CallWeaver {
           entry("java/util/Queue", "ofAQueue"),
           entry("java/util/Deque", "ofAQueue"),
           entry("java/util/ArrayDeque", "ofAQueue"),
-          entry("java/util/PriorityQueue", "ofAQueue"),
           entry("java/util/Map", "ofAMap"),
           entry("java/util/HashMap", "ofAMap"),
           entry("java/util/Set", "ofASet"),

@@ -165,8 +165,8 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  public void listAsPlain(int position, Class<?> type, long link) {
-    knowAsPlain(position, type, link);
+  public void listAsPlain(Class<?> type, long link) {
+    knowAsPlain(type, link);
   }
 
   @Override

@@ -149,6 +149,9 @@ final class Effects {
         return (queue, first, last) ->
             (((Queue<?>) queue).isEmpty() ? backing.reading : access).before(queue, first, last);
       }
+      if (RisingWrite.mayBe(access, receiver)) {
+        return new RisingWrite(access, null, null);
+      }
       return write == Access.Write.IF_FLUENT || call.isNamed(STORES)
           ? Parts.storing(access, base)
           : access;
@@ -174,7 +177,10 @@ final class Effects {
 
   /** Whether the call would only store what it is given in one of the JDK's containers. */
   static boolean onlyStores(Call call) {
-    return writeOf(call) == Access.Write.BEFORE && !call.takesAFunction() && !call.isNamed(EMPTIES);
+    return writeOf(call) == Access.Write.BEFORE
+        && !call.takesAFunction()
+        && !RisingWrite.takesContents(call)
+        && !call.isNamed(EMPTIES);
   }
 
   /** The class with no barriers whose code the call runs, or null if it runs woven code. */

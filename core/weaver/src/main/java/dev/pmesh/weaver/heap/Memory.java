@@ -59,7 +59,7 @@ interface Memory {
   void setNumber(Object holder, long offset, int value);
 
   /** See {@link PlainObjects}. */
-  void listAsPlain(int position, Class<?> type, long link);
+  void listAsPlain(Class<?> type, long link);
 
   /** Whether it is a map in which to look a key up moves it to the end. */
   boolean isOrderedByUse(Object holder);

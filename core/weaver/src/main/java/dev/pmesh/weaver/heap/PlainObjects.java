@@ -6,19 +6,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells that one of the JDK's commonest containers needs no read, from its headers and two cache
- * lines that all barriers share. It is copied with {@link Hooks}.
+ * Tells that one of the JDK's commonest containers needs no read, from its headers and a small
+ * table that all barriers share. It is copied with {@link Hooks}.
  */
 public abstract class PlainObjects extends FastPaths {
-  private static final int MAX_CLASSES = 16;
-  private static final Class<?>[] CLASSES = new Class<?>[MAX_CLASSES];
+  private static final int SLOTS = 256;
+  private static final Class<?>[] CLASSES = new Class<?>[SLOTS];
 
   /** For each class, where it has the object that it wraps, or less than zero. */
-  private static final int[] LINKS = new int[MAX_CLASSES];
+  private static final int[] LINKS = new int[SLOTS];
 
   private static final long ACCESS_ORDER = rawOffset(LinkedHashMap.class, "accessOrder");
 
@@ -40,8 +39,7 @@ public abstract class PlainObjects extends FastPaths {
 
   @Inline
   public static @Nullable Object ofAQueue(@Nullable Object receiver) {
-    Class<?> type = receiver == null ? null : receiver.getClass();
-    return type == ArrayDeque.class || type == PriorityQueue.class ? receiver : null;
+    return receiver != null && receiver.getClass() == ArrayDeque.class ? receiver : null;
   }
 
   @Inline
@@ -94,9 +92,19 @@ public abstract class PlainObjects extends FastPaths {
   }
 
   /** Call it before any code is woven. */
-  protected static void knowAsPlain(int position, Class<?> type, long link) {
-    LINKS[position] = (int) link;
-    CLASSES[position] = type;
+  protected static void knowAsPlain(Class<?> type, long link) {
+    int slot = slotOf(type);
+    LINKS[slot] = (int) link;
+    CLASSES[slot] = type;
+  }
+
+  /** Its own, or an empty one. */
+  private static int slotOf(Class<?> type) {
+    int slot = System.identityHashCode(type) & (SLOTS - 1);
+    while (CLASSES[slot] != type && CLASSES[slot] != null) {
+      slot = (slot + 1) & (SLOTS - 1);
+    }
+    return slot;
   }
 
   /** Whether to look a key up moves it to the end. */
@@ -106,15 +114,13 @@ public abstract class PlainObjects extends FastPaths {
 
   /** False also if it cannot tell, or if a read changes the container. */
   protected static boolean isPlain(Object holder) {
-    Class<?> type = holder.getClass();
-    for (int i = 0; i < MAX_CLASSES; i++) {
-      if (CLASSES[i] == type) {
-        Object wrapped = LINKS[i] < 0 ? null : rawReference(holder, LINKS[i]);
-        return isReadableByKey(holder)
-            && !ordersByUse(holder)
-            && (wrapped == null || isPlain(wrapped));
+    for (Object each = holder; each != null; ) {
+      int slot = slotOf(each.getClass());
+      if (CLASSES[slot] == null || !isReadableByKey(each) || ordersByUse(each)) {
+        return false;
       }
+      each = LINKS[slot] < 0 ? null : rawReference(each, LINKS[slot]);
     }
-    return false;
+    return true;
   }
 }

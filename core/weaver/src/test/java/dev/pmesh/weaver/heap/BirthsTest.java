@@ -2,6 +2,8 @@ package dev.pmesh.weaver.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.StringValue;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
@@ -14,10 +16,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -57,6 +62,9 @@ class BirthsTest extends MeshFixture {
     check.on(new Kind<>(() -> new StringBuilder(), (b, text) -> b.append(text), b -> b.length()));
     check.on(
         new Kind<>(() -> ByteBuffer.allocate(8), (b, t) -> b.putInt(0, t.length()), b -> b.get(3)));
+    check.on(
+        new Kind<>(
+            () -> StringValue.newBuilder(), (b, text) -> b.setValue(text), b -> b.getValue()));
     for (Supplier<Collection<String>> make :
         List.<Supplier<Collection<String>>>of(
             () -> new ArrayList<>(),
@@ -332,6 +340,22 @@ class BirthsTest extends MeshFixture {
   }
 
   @Test
+  void aRiseInsideAWriteCountsForThatWrite() throws Exception {
+    request(
+        () -> {
+          List<String> own = new ArrayList<>(List.of("tea"));
+          keeper.keep(own);
+          own.add("rain");
+          own.addAll(Lists.transform(List.of(1), any -> readReligion()));
+        });
+    assertRaises(() -> assertThat(keeper.<List<String>>kept().get(2)).isEqualTo("a faith"));
+    Queue<String> shared = new PriorityQueue<>(Comparator.comparing(s -> s.equals(readReligion())));
+    request(() -> shared.add("a faith"));
+    request(() -> shared.add("tea"));
+    assertRaises(() -> assertThat(shared.peek()).isEqualTo("tea"));
+  }
+
+  @Test
   void anArrayThatIsOnlyMadeHasNoLabel() throws Exception {
     ThreadLocal<byte[]> buffer = ThreadLocal.withInitial(() -> new byte[8]);
     request(() -> List.of(readReligion(), buffer.get()));
@@ -397,7 +421,7 @@ class BirthsTest extends MeshFixture {
           }
         });
     // The object has a shadow, and a stream's supplier may give what is shared.
-    assertThat(marked).isEqualTo(HeaderStamps.areInUse() ? 13 : 0);
+    assertThat(marked).isEqualTo(HeaderStamps.areInUse() ? 14 : 0);
   }
 
   private int marked;
