@@ -166,6 +166,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     version++;
     writer = reader = NOBODY;
     zone = null;
+    carried = null; // It names a class.
     for (int i = 0; i < shadowCount; i++) {
       Shadow shadow = requireNonNull(shadows[i]);
       shadow.writer = shadow.reader = null;
