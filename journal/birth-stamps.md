@@ -13,6 +13,24 @@ A model's throw-away prototype, with bits for labels, had reached 1.14. It misse
 4. **An array in the weak table has a summary in its header,** so that a buffer which all requests use is read at the same speed.
 5. **A loop that only computes has a second copy.** Fields that it sets stay in variables. The arrays that it reads are compared with their first headers at each store, exit and throw.
 
+## Measured
+
+Thread CPU and pauses, over the same with no agent, on 32 cores. The runs of the new design went side by side, and so were noisy. These six are the cases that it was tuned on.
+
+| | bitmaps | count | group | json | rank | solve | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, JDK 17, one run | 16 | 1.9 | 15 | 3.4 | 52 | 401 | 17.9 |
+| Steps 1 to 3, on a crowded machine | 1.3 | 1.2 | 1.6 | 2.2 | 4.3 | 9.8 | 2.5 |
+| With step 5, the same | 1.7 | 1.3 | 1.5 | 2.4 | 1.5 | 4.5 | 1.95 |
+| All, JDK 17: medians of three | 1.5 | 1.3 | 1.6 | 1.2 | 2.3 | 4.1 | 1.71; 1.78; 1.84 |
+| All, JDK 25 | 1.4 | 1.3 | 1.6 | 2.1 | 1.9 | 5.3 | 1.83; 1.96; 1.99 |
+
+**The goal of 1.15, and 1.5 at worst, is missed.** Ten kinds that the tester wrote gave 2.3, and 9.2 for protobuf's builders, before those had marks. They were not timed again.
+The project's own benchmark is in [the manual](../docs/heap.md#cost). A small service's start takes 2 to 6% more CPU than before.
+
+**Young pauses in the main job are not settled.** At 3,000 requests a second and 25 s of warm-up, no guarded run ended within two minutes, old or new, and the host withheld up to a third of the CPU.
+Their median pauses were 38 and 32 ms before, 16 now, and 8 with consent, against 1.7 with no mesh. That suggests a gain, and shows nothing about the goal of 1.3 times.
+
 ## The race in a loop
 
 A loop copies a shared array to another, while a labelled request writes the first and a third reads the second. A check before and after the loop misses that. These were timed by hand, in one JVM, over no barriers:
