@@ -105,7 +105,7 @@ An independent tester (a model) **read these changes**, up to cef6dbc6, and ran 
 | --- | --- | --- | --- | --- |
 | `LedgerTest`'s unknown format was 99, from 2 | c7585ef7 | Was weaker, slightly | A root that opened the very next format would have passed. It now tries that one. | |
 | `TruthfulBrokerTest`'s two cases of mixed batches are in `MixedBatchesTest` | d1ce5498 | Intended; was weaker, slightly | The audit's count and the named records are still checked, but librdkafka could be told any error. It must be `POLICY_VIOLATION` again. | |
-| `CombinationsTest` freezes a write of two rows at its commit, in place of a batch of one | a10c4ace | Intended; **weaker**, slightly | Such a batch now commits by itself, and the assertions stand. But no test now freezes a batch there. | Run it with a batch of two entries too. |
+| `CombinationsTest` freezes a write of two rows at its commit, in place of a batch of one | a10c4ace | Intended; was weaker, slightly | The assertions stand, but no test froze a batch any more. A batch of two failed this test, as it commits by itself too and is blocked. It is now a case of the next test, which demands that. | |
 | The stand-in's services compute, in place of spinning, and its loader and judge have no agent | ae20ebad, d5e07c1f | Intended | This changes the load under every run with faults, whose timetables and rules stand. `faults.json` missed its timetable once on a crowded machine, and the cause was not traced. | |
 | The stand-in's delay has four queues | a3ed5429 | Intended | The delay is the same, but a slow link holds up to four times as much before it drops packets. | |
 | Eleven tests of roots that start empty give the order to found; `ColdStartTest`'s roots are told | 1ccc3bb5 | Intended | Their faults and assertions stand, and the order waits for all roots as before. `FoundingTest` and a new case have roots that are not told. | |

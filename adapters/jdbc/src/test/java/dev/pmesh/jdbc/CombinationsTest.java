@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ads may hold clicks, and may hold locations, but no row of theirs may come to have both. */
@@ -150,13 +151,15 @@ class CombinationsTest extends OnDatabase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void writeThatCommitsByItselfDoesNotOutrunSuchARuleEither(boolean writerMayHoldIt)
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void writeThatCommitsByItselfDoesNotOutrunSuchARuleEither(boolean writerMayHoldIt, boolean batch)
       throws Exception {
     site.mesh.apply(writerMayHoldIt ? Site.POLICY : withBlindWriter(Site.POLICY));
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
     Future<?> write =
-        site.frozenAtCommit(thaw, () -> site.write(UPSERT.replace("?", "1"), "clicks"));
+        batch
+            ? site.frozenAtCommit(thaw, () -> site.batch("app", UPSERT, List.of(1, 2), "clicks"))
+            : site.frozenAtCommit(thaw, () -> site.write(UPSERT.replace("?", "1"), "clicks"));
 
     Future<?> acknowledged =
         site.mesh.applyAsync(writerMayHoldIt ? POLICY : withBlindWriter(POLICY));
