@@ -26,7 +26,6 @@ import picocli.CommandLine.Option;
 /** Times the control plane under a fleet of real enforcers, and checks every fence against them. */
 @Command(name = "FenceBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class FenceBenchmark implements Callable<Integer> {
-  private static final int WARM_UP_CHANGES = 20;
   private static final int CUT_OFF_CHANGES = 3;
 
   @Option(names = "--enforcers")
@@ -46,6 +45,12 @@ public final class FenceBenchmark implements Callable<Integer> {
 
   @Option(names = "--tables", description = "How many tables the policy names.")
   private int tables = Traffic.FLOWS;
+
+  @Option(names = "--shape", description = "The policy's: one of ${COMPLETION-CANDIDATES}.")
+  private Tightenings.Shape shape = Tightenings.Shape.CATEGORIES;
+
+  @Option(names = "--warm-up", description = "How many tightenings come before the timed ones.")
+  private int warmUp = 20;
 
   @Option(names = "--blocks", description = "Audited blocks a second, over all enforcers.")
   private int blocks;
@@ -92,7 +97,7 @@ public final class FenceBenchmark implements Callable<Integer> {
     print(
         "first tightening: %.0f ms, its commit %.0f",
         tighten(admin), commits.get(commits.size() - 1));
-    for (int i = 1; i < WARM_UP_CHANGES; i++) {
+    for (int i = 1; i < warmUp; i++) {
       tighten(admin);
     }
     long start = System.nanoTime();
@@ -192,6 +197,6 @@ public final class FenceBenchmark implements Callable<Integer> {
   }
 
   private String policy(int number) {
-    return new Tightenings(tables, changes + WARM_UP_CHANGES).text(number);
+    return new Tightenings(tables, changes + warmUp).text(shape, number);
   }
 }
