@@ -1,6 +1,7 @@
 package dev.pmesh.policy;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,7 @@ public final class Policy {
   private final long fingerprint;
   private final Vocabulary vocabulary;
   private final Masks masks;
+  private final Catalog catalog;
   private final long edition;
   private final Choices choices;
   private final Consent consent;
@@ -40,7 +42,6 @@ public final class Policy {
   /** The version that this is an edition of. It keeps what is worked out on first use. */
   private final Policy compiled;
 
-  private volatile @Nullable List<Qualifier> qualifiers;
   private volatile @Nullable Label anything;
 
   private Policy(long version, Rules rules, long fingerprint) {
@@ -53,6 +54,7 @@ public final class Policy {
     this.fingerprint = fingerprint;
     this.vocabulary = new Vocabulary(rules.purposes(), rules.categories());
     this.masks = new Masks(rules, vocabulary, base == null ? null : base.masks);
+    this.catalog = Catalog.of(rules, base == null ? null : base.catalog);
     this.meanings = new Meanings(rules);
     this.sourceLabels = new ConcurrentHashMap<>();
     this.declassifiers = new ConcurrentHashMap<>();
@@ -68,6 +70,7 @@ public final class Policy {
     this.fingerprint = compiled.fingerprint;
     this.vocabulary = compiled.vocabulary;
     this.masks = compiled.masks;
+    this.catalog = compiled.catalog;
     this.meanings = compiled.meanings;
     this.sourceLabels = compiled.sourceLabels;
     this.declassifiers = compiled.declassifiers;
@@ -185,7 +188,7 @@ public final class Policy {
 
   Policy successor(Rules next) {
     Assertions.enforce(next);
-    return new Policy(version + 1, next, PolicyCodec.fingerprint(version + 1, next));
+    return new Policy(version + 1, next, PolicyCodec.fingerprint(version + 1, next), this);
   }
 
   /** Counts from 1. */
@@ -254,8 +257,7 @@ public final class Policy {
     Label all = compiled.anything;
     if (all == null) {
       all =
-          rules.sources().rules().stream()
-              .filter(source -> source.purposes() != null)
+          catalog.declaring().stream()
               .map(this::labelOf)
               .reduce(
                   label(
@@ -378,25 +380,17 @@ public final class Policy {
     Qualifier own = Qualifier.of(name);
     return Stream.concat(
         Stream.of(name),
-        qualifiers().stream().filter(own::includes).map(each -> each.name(Qualifier.bare(name))));
+        catalog.qualifiers().stream()
+            .filter(own::includes)
+            .map(each -> each.name(Qualifier.bare(name))));
   }
 
   private boolean hasQualifiers() {
-    return !qualifiers().isEmpty();
+    return !catalog.qualifiers().isEmpty();
   }
 
-  private List<Qualifier> qualifiers() {
-    List<Qualifier> used = compiled.qualifiers;
-    if (used == null) {
-      used =
-          Stream.concat(rules.destinations().names().stream(), rules.sources().names().stream())
-              .map(Qualifier::of)
-              .filter(each -> !each.equals(Qualifier.NONE))
-              .distinct()
-              .toList();
-      compiled.qualifiers = used;
-    }
-    return used;
+  Catalog catalog() {
+    return catalog;
   }
 
   /**
@@ -446,12 +440,16 @@ public final class Policy {
 
   /** The bare names of one kind of destination. A prefix ends in a star. */
   public List<String> destinations(Kind kind) {
-    Section<Rule.Place> all = rules.destinations();
-    return all.names().stream()
-        .filter(name -> all.find(name).orElseThrow().kind() == kind)
-        .map(Qualifier::bare)
-        .distinct()
-        .toList();
+    return catalog.destinations(kind);
+  }
+
+  /** The label of each topic that has a source, by its bare name. */
+  public Map<String, Label> topicSources() {
+    Map<String, Label> labels = new HashMap<>();
+    for (String topic : catalog.topics()) {
+      source(Qualifier.TOPIC, topic).ifPresent(label -> labels.put(topic, label));
+    }
+    return labels;
   }
 
   /** The declassifier of this name. */

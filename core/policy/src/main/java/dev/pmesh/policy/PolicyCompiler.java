@@ -5,28 +5,32 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles one version after another, and parses again only those destinations and sources whose
- * lines have changed since the last text. The results and errors are those of {@link Policy#next}.
- * Safe to share by threads.
+ * Compiles one version after another, and parses again only those categories, destinations and
+ * sources whose lines have changed since the last text. A section that is as in the current version
+ * is shared with it, so that no later step has to compare the two. The results and errors are those
+ * of {@link Policy#next}. Safe to share by threads.
  */
 public final class PolicyCompiler {
   /** Looking for a stretch that is gone reads the rest of the text. */
   private static final int MOST_MISSES = 8;
 
   private record Memory(
-      Rules rules, List<Stretch<Rule.Place>> destinations, List<Stretch<Rule.Source>> sources) {}
+      Rules rules,
+      List<Stretch<Rule.Category>> categories,
+      List<Stretch<Rule.Place>> destinations,
+      List<Stretch<Rule.Source>> sources) {}
 
   private volatile @Nullable Memory memory;
   private volatile int parsedLength;
 
   /** As {@link Policy#next}. */
   public Policy next(Policy current, String text) {
-    return current.successor(new Succession(current.rules(), parse(text)).forward());
+    return current.successor(new Succession(current.rules(), parse(text, current)).forward());
   }
 
   /** As {@link Policy#rollBack}. */
   public Policy rollBack(Policy current, String earlierText) {
-    return current.successor(new Succession(current.rules(), parse(earlierText)).back());
+    return current.successor(new Succession(current.rules(), parse(earlierText, current)).back());
   }
 
   /**
@@ -34,7 +38,7 @@ public final class PolicyCompiler {
    * kept and the names that they need.
    */
   public String rollBackText(Policy current, String earlierText) {
-    Rules earlier = parse(earlierText);
+    Rules earlier = parse(earlierText, current);
     return new Amendment(earlier, new Succession(current.rules(), earlier).back()).of(earlierText);
   }
 
@@ -43,19 +47,20 @@ public final class PolicyCompiler {
     return parsedLength;
   }
 
-  private Rules parse(String text) {
+  private Rules parse(String text, Policy current) {
     Memory last = memory;
     boolean usable = text.length() <= Policy.MAX_TEXT_LENGTH && !hasBareReturn(text);
-    PolicyParser parsed = last != null && usable ? parseChanges(text, last) : null;
+    PolicyParser parsed = last != null && usable ? parseChanges(text, last, current.rules()) : null;
     if (parsed == null) {
       parsedLength = text.length();
-      parsed = new PolicyParser(text, new Omissions<>(), new Omissions<>(), Rules.NONE);
+      parsed = PolicyParser.whole(text, current.rules());
     }
     if (usable) {
       int[] lineStarts = lineStarts(text);
       memory =
           new Memory(
               parsed.rules(),
+              Stretch.of(parsed.categoryEntries(), text, lineStarts),
               Stretch.of(parsed.destinationEntries(), text, lineStarts),
               Stretch.of(parsed.sourceEntries(), text, lineStarts));
     }
@@ -63,13 +68,15 @@ public final class PolicyCompiler {
   }
 
   /** Null if it takes the whole text to tell, as it does for the wording of any error. */
-  private @Nullable PolicyParser parseChanges(String text, Memory last) {
+  private @Nullable PolicyParser parseChanges(String text, Memory last, Rules current) {
+    var categories = new Omissions<Rule.Category>();
     var destinations = new Omissions<Rule.Place>();
     var sources = new Omissions<Rule.Source>();
-    String shorter = omit(omit(text, last.destinations, destinations), last.sources, sources);
+    String shorter = omit(text, last.destinations, destinations);
+    shorter = omit(omit(shorter, last.sources, sources), last.categories, categories);
     parsedLength = shorter.length();
     try {
-      var parsed = new PolicyParser(shorter, destinations, sources, last.rules);
+      var parsed = new PolicyParser(shorter, categories, destinations, sources, current);
       boolean namesKept =
           declaresAll(parsed.rules().purposes(), last.rules.purposes())
               && declaresAll(parsed.rules().categories(), last.rules.categories());

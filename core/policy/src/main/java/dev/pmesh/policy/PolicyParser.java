@@ -20,6 +20,7 @@ final class PolicyParser {
   private static final Pattern CLASSES =
       Pattern.compile(IDENTIFIER + "(\\." + IDENTIFIER + ")*(\\.\\*)?");
 
+  private final List<Entry<Rule.Category>> categoryEntries;
   private final List<Entry<Rule.Place>> destinationEntries;
   private final List<Entry<Rule.Source>> sourceEntries;
   private final Map<Integer, String> consentByTag = new HashMap<>();
@@ -31,20 +32,25 @@ final class PolicyParser {
   private final Section<Rule.Release> declassifiers;
 
   static Rules parse(String text) {
-    return new PolicyParser(text, new Omissions<>(), new Omissions<>(), Rules.NONE).rules();
+    return whole(text, Rules.NONE).rules();
+  }
+
+  static PolicyParser whole(String text, Rules earlier) {
+    return new PolicyParser(text, new Omissions<>(), new Omissions<>(), new Omissions<>(), earlier);
   }
 
   /** Reads each section after those whose names it uses, and shares those that are as they were. */
   PolicyParser(
       String text,
+      Omissions<Rule.Category> omittedCategories,
       Omissions<Rule.Place> omittedDestinations,
       Omissions<Rule.Source> omittedSources,
       Rules earlier) {
     Yaml.Fields top = Yaml.parse(text).fields(Rules.NONE.byKey().keySet().toArray(String[]::new));
     purposes = purposes(top.required("purposes"));
-    categories =
-        section(
-            named(Optional.of(top.required("categories")), this::category), earlier.categories());
+    categoryEntries =
+        omittedCategories.putBack(named(Optional.of(top.required("categories")), this::category));
+    categories = section(categoryEntries, earlier.categories());
     sourceEntries = omittedSources.putBack(named(top.optional("sources"), this::source));
     sources = section(sourceEntries, earlier.sources());
     destinationEntries =
@@ -75,12 +81,16 @@ final class PolicyParser {
     return rules;
   }
 
+  List<Entry<Rule.Category>> categoryEntries() {
+    return categories.sharing(categoryEntries);
+  }
+
   List<Entry<Rule.Place>> destinationEntries() {
-    return destinationEntries;
+    return destinations.sharing(destinationEntries);
   }
 
   List<Entry<Rule.Source>> sourceEntries() {
-    return sourceEntries;
+    return sources.sharing(sourceEntries);
   }
 
   private static Section<Rule.Purpose> purposes(Yaml list) {

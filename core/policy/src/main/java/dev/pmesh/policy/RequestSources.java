@@ -65,7 +65,7 @@ public final class RequestSources {
 
   /** Those for the named service, and those that name none. */
   public RequestSources(Policy policy, String service) {
-    for (String name : policy.rules().sources().names()) {
+    for (String name : policy.catalog().routes()) {
       Matcher parts = NAME.matcher(name);
       if (parts.matches()
           && (parts.group("service") == null || parts.group("service").equals(service))) {

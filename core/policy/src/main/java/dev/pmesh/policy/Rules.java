@@ -124,9 +124,7 @@ public record Rules(
 
   /** The entries of the destinations that only observe. */
   public List<String> observing() {
-    return destinations.names().stream()
-        .filter(name -> destinations.find(name).orElseThrow().observe())
-        .toList();
+    return destinations.namesOf(Rule.Place::observe);
   }
 
   /** A category and its declared descendants. */

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * One section of a policy: rules by name, each with its line. Entries keep their order, and like
@@ -85,6 +86,17 @@ public final class Section<R extends Rule> {
     }
   }
 
+  /** The names whose rules pass a test, in order. */
+  List<String> namesOf(Predicate<R> test) {
+    List<String> found = new ArrayList<>();
+    for (int i = 0; i < size(); i++) {
+      if (test.test(rules.get(i))) {
+        found.add(names.get(i));
+      }
+    }
+    return Collections.unmodifiableList(found);
+  }
+
   int size() {
     return names.size();
   }
@@ -120,6 +132,21 @@ public final class Section<R extends Rule> {
       }
     }
     return true;
+  }
+
+  /** The entries that it was made of, with its own objects for their names and rules. */
+  List<Entry<R>> sharing(List<Entry<R>> entries) {
+    List<Entry<R>> shared = new ArrayList<>(size());
+    for (int i = 0; i < size(); i++) {
+      shared.add(new Entry<>(names.get(i), rules.get(i), line(i), entries.get(i).column()));
+    }
+    return shared;
+  }
+
+  /** Whether the two are one section, but for where it starts. It reads no entry. */
+  boolean isShared(Section<?> other) {
+    // Only startingAt hands this on.
+    return encoded == other.encoded;
   }
 
   /** Whether each name of the other has the same position here. */

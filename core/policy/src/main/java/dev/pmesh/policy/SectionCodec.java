@@ -24,7 +24,8 @@ final class SectionCodec {
 
   static void write(Section<?> old, Section<?> now, DataOutputStream out) throws IOException {
     out.writeInt(now.firstLine());
-    if (old.size() == now.size() && runLength(old, 0, now, 0) == now.size()) {
+    if (now.isShared(old)
+        || (old.size() == now.size() && runLength(old, 0, now, 0) == now.size())) {
       out.writeByte(UNCHANGED);
     } else if (old.size() > 0) {
       writeSteps(old, now, out);

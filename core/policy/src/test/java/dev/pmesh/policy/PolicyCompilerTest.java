@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -60,6 +61,7 @@ class PolicyCompilerTest {
       var all =
           new StringBuilder(
               "purposes:\n- p\n- q\ncategories:\n  a: {owner: o, allow: [q]}\n  b: {owner: o}\n");
+      all.append(section("", "  c%d: {owner: o, allow: [p, q]}", ""));
       all.append(section(open.formatted("destinations"), destination, close));
       text = all.append(section(open.formatted("sources"), source, close)).toString();
     }
@@ -82,8 +84,22 @@ class PolicyCompilerTest {
       Policy first = compiler.next(Policy.EMPTY, text);
       String tighter = "# tighter" + lineBreak + text.replace("allow: [q]", "allow: []");
       assertThat(compiler.next(first, tighter).encode()).isEqualTo(first.next(tighter).encode());
-      assertThat(compiler.parsedLength()).isLessThan(text.length() / 5);
+      assertThat(compiler.parsedLength()).isLessThan(text.length() / 4);
     }
+  }
+
+  @Test
+  void aPurposeThatOnlyUnchangedCategoriesUseCannotBeDropped() {
+    String text =
+        Style.ONE_LINE
+            .text
+            .replace("- q\n", "- q\n- r\n")
+            .replace("c100: {owner: o, allow: [p", "c100: {owner: o, allow: [r");
+    var compiler = new PolicyCompiler();
+    Policy first = compiler.next(Policy.EMPTY, text);
+    assertThat(outcome(() -> compiler.next(first, text.replace("- r\n", ""))))
+        .startsWith("error")
+        .contains("'r'");
   }
 
   @ParameterizedTest
@@ -132,8 +148,11 @@ class PolicyCompilerTest {
                 "t256",
                 "t511",
                 "t599",
+                "c253",
+                "c599",
+                "destinations",
                 "t" + random.nextInt(TABLES))
-            .get(random.nextInt(9));
+            .get(random.nextInt(12));
     List<Integer> found = new ArrayList<>(List.of(0));
     for (int i = 0; i < lines.size(); i++) {
       if (lines.get(i).contains(near) && !lines.get(i).contains("  purposes")) {

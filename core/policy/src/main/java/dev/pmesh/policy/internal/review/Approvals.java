@@ -197,8 +197,8 @@ public final class Approvals {
    * Nobody knows whose data that is, so the source is a claim about each category that it lacks.
    */
   private void firstSources() {
-    if (was.sources().saysTheSameAs(is.sources())
-        && was.destinations().saysTheSameAs(is.destinations())) {
+    if (was.sources().names().equals(is.sources().names())
+        && was.destinations().names().equals(is.destinations().names())) {
       return;
     }
     Map<Rule.Source, List<String>> opened = new LinkedHashMap<>();
@@ -233,14 +233,13 @@ public final class Approvals {
   }
 
   private void destinations() {
-    // Most changes leave them alone, and grouping 25,000 tables would delay the fence.
     if (was.destinations().saysTheSameAs(is.destinations())) {
       return;
     }
     Map<String, Boolean> restricted = new HashMap<>();
     List<Rule.Source> declared =
         was.sources().rules().stream().filter(rule -> rule.purposes() != null).distinct().toList();
-    for (Regions.Region region : Regions.of(before, after)) {
+    for (Regions.Region region : Regions.changed(before, after)) {
       Rule.Place now = region.after().orElse(null);
       if (region.opensToObservers(after)) {
         askOwnersOf(
@@ -249,7 +248,7 @@ public final class Approvals {
                 + " is no longer listed, so a service that only observes may send it anything");
       }
       unstampedFiles(region);
-      if (now == null || region.before().equals(region.after())) {
+      if (now == null) {
         continue;
       }
       String where =

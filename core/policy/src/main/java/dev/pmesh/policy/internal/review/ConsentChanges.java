@@ -29,7 +29,7 @@ public final class ConsentChanges {
       changes.is.subjects().forEach(changes::givenSubject);
       changes.was.subjects().forEach(changes::droppedSubject);
       if (!changes.was.destinations().saysTheSameAs(changes.is.destinations())) {
-        Regions.of(before, after).forEach(changes::destination);
+        Regions.changed(before, after).forEach(changes::destination);
       }
     }
     return changes.found;

@@ -8,6 +8,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
+import dev.pmesh.policy.Section;
 import dev.pmesh.policy.Verdict;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -97,9 +98,45 @@ final class Regions {
   static List<Region> of(Policy before, Policy after) {
     Set<String> entries = new TreeSet<>(before.rules().destinations().names());
     entries.addAll(after.rules().destinations().names());
+    return group(entries, before, after);
+  }
+
+  /** Those of {@link #of} whose rule changes. It groups no entry that stays as it is. */
+  static List<Region> changed(Policy before, Policy after) {
+    Section<Rule.Place> was = before.rules().destinations();
+    Section<Rule.Place> is = after.rules().destinations();
+    Set<String> entries = new TreeSet<>(notAsIn(was, is));
+    entries.addAll(notAsIn(is, was));
+    return group(entries, before, after).stream()
+        .filter(region -> !region.before.equals(region.after))
+        .toList();
+  }
+
+  /** The names that the other section lacks, or gives another rule. */
+  private static List<String> notAsIn(Section<Rule.Place> other, Section<Rule.Place> own) {
+    List<String> differing = new ArrayList<>();
+    for (int i = 0; i < own.names().size(); i++) {
+      String name = own.names().get(i);
+      boolean inPlace = i < other.names().size() && other.names().get(i).equals(name);
+      Rule.Place theirs = inPlace ? other.rules().get(i) : other.find(name).orElse(null);
+      if (!own.rules().get(i).equals(theirs)) {
+        differing.add(name);
+      }
+    }
+    return differing;
+  }
+
+  /** Groups these entries, which are in order, and adds all crossings to them. */
+  private static List<Region> group(Set<String> entries, Policy before, Policy after) {
     Function<String, List<Terms>> terms =
         name -> List.of(Terms.of(before, name), Terms.of(after, name));
-    entries.addAll(crossings(entries, terms));
+    List<String> all = new ArrayList<>(before.rules().destinations().names());
+    for (String entry : entries) {
+      if (before.rules().destinations().find(entry).isEmpty()) {
+        all.add(entry);
+      }
+    }
+    entries.addAll(crossings(all, terms));
     Map<List<Terms>, List<String>> groups = new LinkedHashMap<>();
     for (String entry : entries) {
       groups.computeIfAbsent(terms.apply(entry), unused -> new ArrayList<>()).add(entry);
@@ -115,7 +152,7 @@ final class Regions {
   }
 
   /** The names that one policy may govern by a qualified prefix, and the other by a longer name. */
-  private static List<String> crossings(Set<String> entries, Function<String, List<Terms>> terms) {
+  private static List<String> crossings(List<String> entries, Function<String, List<Terms>> terms) {
     List<String> crossings = new ArrayList<>();
     for (String prefix : entries) {
       Qualifier qualifier = Qualifier.of(prefix);

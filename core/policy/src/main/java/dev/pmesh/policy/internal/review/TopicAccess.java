@@ -6,7 +6,6 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Qualifier;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +35,7 @@ public final class TopicAccess {
   public static Map<String, Map<String, Boolean>> readers(Policy policy) {
     Map<String, Map<String, Boolean>> byTopic = new HashMap<>();
     List<Destination> services = services(policy);
-    sources(policy).forEach((topic, source) -> byTopic.put(topic, readers(source, services)));
+    policy.topicSources().forEach((topic, source) -> byTopic.put(topic, readers(source, services)));
     byTopic.values().removeIf(Map::isEmpty);
     return byTopic;
   }
@@ -44,17 +43,6 @@ public final class TopicAccess {
   /** The members' choices change without the brokers. */
   private static List<Destination> services(Policy policy) {
     return policy.destinations(Kind.SERVICE).stream().map(policy.compiled()::destination).toList();
-  }
-
-  private static Map<String, Label> sources(Policy policy) {
-    Map<String, Label> sources = new HashMap<>();
-    for (String name : policy.rules().sources().names()) {
-      String topic = Qualifier.bare(name);
-      if (isTopic(policy, topic)) {
-        policy.source(Qualifier.TOPIC, topic).ifPresent(source -> sources.put(topic, source));
-      }
-    }
-    return sources;
   }
 
   /** Empty if all services may read, so that a new one does not wait for the brokers. */
@@ -75,15 +63,6 @@ public final class TopicAccess {
     return reads;
   }
 
-  private static boolean isTopic(Policy policy, String name) {
-    return policy
-        .rules()
-        .entryFor(Qualifier.TOPIC.name(name))
-        .flatMap(policy.rules().destinations()::find)
-        .filter(place -> place.kind() == Kind.TOPIC)
-        .isPresent();
-  }
-
   /**
    * The topics that a change adds, removes or gives other readers, in order. Past {@link
    * #MAX_CHECKS}, it also has those with a source that it has not compared.
@@ -98,8 +77,8 @@ public final class TopicAccess {
     changed.addAll(is);
     changed.removeIf(topic -> was.contains(topic) && is.contains(topic));
 
-    Map<String, Label> earlier = sources(before);
-    Map<String, Label> later = sources(after);
+    Map<String, Label> earlier = before.topicSources();
+    Map<String, Label> later = after.topicSources();
     Map<Sources, List<String>> alike =
         Stream.concat(earlier.keySet().stream(), later.keySet().stream())
             .filter(topic -> !changed.contains(topic))

@@ -154,7 +154,8 @@ public enum PeerMarks {
   public static Map<String, Label> atChange(
       Policy before, Policy after, Map<String, Label> unnoted) {
     Map<String, Label> raises = admittedBy(before, UNNOTED, Rule.Place::stateless);
-    if (raises.isEmpty()) {
+    if (raises.isEmpty()
+        || before.rules().destinations().saysTheSameAs(after.rules().destinations())) {
       return raises;
     }
     Map<String, Label> known = new HashMap<>(unnoted);
