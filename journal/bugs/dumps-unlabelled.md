@@ -13,4 +13,6 @@
 
 **Left.** Nothing can stop the JVM's own writes, so a program with no enforcer can read them. A copy or a move tells a dump by its name, since to open the file would release the process's locks. The copy's readers still tell it by its bytes.
 
+**A false alarm.** A `RecordingStream`'s event seemed to reach a queue's reader with no label. The probe lay in one of the mesh's own packages, so its queue was taken for plumbing. In another package it passes unchanged: the stream's thread gains the label from the chunk that it reads. That case is now a test.
+
 **Test.** `DumpsTest`.

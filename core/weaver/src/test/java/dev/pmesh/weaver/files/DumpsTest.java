@@ -15,8 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import jdk.jfr.Event;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,6 +151,32 @@ class DumpsTest {
     assertThat(app.labelAfter(stream)).isEqualTo(Label.PUBLIC);
     app.withFaith(() -> {});
     assertThat(app.labelAfter(stream)).isEqualTo(religion);
+  }
+
+  static final class Seen extends Event {
+    String what;
+  }
+
+  private static void commit(String what) {
+    Seen event = new Seen();
+    event.what = what;
+    event.commit();
+  }
+
+  @Test
+  void eventsThatAreStreamedAsTheyHappen() throws Exception {
+    var seen = new LinkedBlockingQueue<String>();
+    try (var stream = new RecordingStream()) {
+      stream.enable(Seen.class);
+      stream.onEvent(Seen.class.getName(), event -> seen.add(event.getString("what")));
+      stream.startAsync();
+      app.labelAfter(() -> commit("ann"));
+      assertThat(app.labelAfter(() -> assertThat(seen.take()).isEqualTo("ann")))
+          .isEqualTo(Label.PUBLIC);
+      app.withFaith(() -> commit("a faith"));
+      assertThat(app.labelAfter(() -> assertThat(seen.take()).isEqualTo("a faith")))
+          .isEqualTo(religion);
+    }
   }
 
   @Test
