@@ -10,4 +10,9 @@
 
 **What failed.** OpenTelemetry's agent keeps gRPC's context inside its own, and the zone is in gRPC's. So the first version asked for the zone from inside each look for the zone, and overflowed the stack. `OtherAgentsTest` showed it.
 
-**Test.** `BaggageTest`.
+**Second inputs.** The tester found two more holders of the kind: OpenTelemetry's `TraceState` on a span that was left current, and Micrometer's `Observation.Context`.
+A trace's state is stamped when it is built, unless it is the shared empty one. An observation's context is stamped when woven code names it or stores in it (`ObservationContexts`).
+To stamp every write and raise every reader would be simpler. But each child looks in its parent's context for a span, so one open scope would raise all later requests of the thread. So a framework is raised only by the key values, which it copies into spans and logs.
+Handlers that run in no zone get a scope, or a server's thread would keep the label. What a framework stores there by itself still has none.
+
+**Test.** `BaggageTest`, `ObservationContextsTest`.

@@ -57,6 +57,16 @@ public final class Callers {
                 .anyMatch(Author::isWoven));
   }
 
+  /** Whether woven code called the classes whose names start so, and no framework did. */
+  public static boolean isWovenCodeBehind(String prefix) {
+    return walk(
+        frames ->
+            frames
+                .dropWhile(frame -> isGoBetween(frame) || frame.getClassName().startsWith(prefix))
+                .limit(1)
+                .anyMatch(frame -> Author.isWoven(frame.getDeclaringClass())));
+  }
+
   /** The first caller that is not another form of the advised method. */
   public static Optional<StackFrame> direct() {
     String advised = walk(frames -> frames.findFirst().orElseThrow().getMethodName());

@@ -9,8 +9,11 @@ import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
+import java.util.List;
 import java.util.regex.Pattern;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.description.method.MethodDescription;
+import net.bytebuddy.matcher.ElementMatcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Contexts implements Weaving {
   private static final String OTEL = "io.opentelemetry.context.ArrayBasedContext";
   private static final String BRAVE = "brave.internal.extra.MapExtra";
+  private static final String TRACE = "io.opentelemetry.api.trace.";
 
   private static final Pattern TRACERS =
       Pattern.compile("(io\\.opentelemetry|io\\.micrometer|brave)\\..*");
@@ -53,9 +57,25 @@ public final class Contexts implements Weaving {
     weaver.adviseRelocated(ofItsAgent, named("with"), With.class);
     weaver.adviseRelocated(ofItsAgent, namedOneOf("get", "toString"), Get.class);
 
+    declareTraceState(weaver::advise, TRACE);
+    declareTraceState(weaver::adviseRelocated, "shaded." + TRACE);
+
     weaver.advise(BRAVE, namedOneOf("put", "mergeStateKeepingOursOnConflict"), Change.class);
     weaver.advise(BRAVE, named("state"), State.class);
     weaver.adviseIfPresent("brave.internal.baggage.BaggageFields", named("state"), State.class);
+  }
+
+  private interface Adviser {
+    void advise(String className, ElementMatcher<MethodDescription> methods, Class<?> advice);
+  }
+
+  private static void declareTraceState(Adviser adviser, String trace) {
+    String builder = trace + "ArrayBasedTraceStateBuilder";
+    adviser.advise(builder, namedOneOf("put", "remove"), Write.class);
+    adviser.advise(builder, named("build"), Read.class);
+    adviser.advise(trace + "ArrayBasedTraceState", named("create"), MakeTraceState.class);
+    adviser.advise(
+        trace + "AutoValue_ArrayBasedTraceState", namedOneOf("getEntries", "toString"), Read.class);
   }
 
   /** A thread in no zone keeps the label only if the application has asked, and not a server. */
@@ -93,6 +113,30 @@ public final class Contexts implements Weaving {
     static void exit(@Advice.This Object context, @Advice.Return @Nullable Object value) {
       if (value != null && IS_DATA.get(value.getClass())) {
         read(context);
+      }
+    }
+  }
+
+  static final class Write {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object builder) {
+      Stamps.write(builder, SITE);
+    }
+  }
+
+  static final class Read {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object state) {
+      read(state);
+    }
+  }
+
+  /** The empty one is shared by all spans, whichever request first needs it. */
+  static final class MakeTraceState {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Argument(0) List<?> entries, @Advice.Return Object state) {
+      if (!entries.isEmpty()) {
+        Stamps.write(state, SITE);
       }
     }
   }

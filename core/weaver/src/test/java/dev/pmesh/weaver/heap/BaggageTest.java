@@ -12,6 +12,10 @@ import io.opentelemetry.api.baggage.Baggage;
 import io.opentelemetry.api.baggage.propagation.W3CBaggagePropagator;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.TraceFlags;
+import io.opentelemetry.api.trace.TraceState;
+import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.ContextKey;
 import java.util.HashMap;
@@ -82,7 +86,43 @@ class BaggageTest extends PlacesFixture {
   @Test
   void sharedBuilders() throws Exception {
     assertCarries(Baggage::builder, (all, value) -> all.put("segment", value), all -> all.build());
+    assertCarries(TraceState::builder, (all, value) -> all.put("k", value), all -> all.build());
     assertCarries(Attributes::builder, (all, value) -> all.put("k", value), all -> all.build());
+  }
+
+  private static void leaveASpanWith(TraceState state) {
+    Span.wrap(SpanContext.create("1".repeat(32), "1".repeat(16), TraceFlags.getSampled(), state))
+        .makeCurrent();
+  }
+
+  private static String vendorsState() {
+    return Span.current().getSpanContext().getTraceState().get("vendor");
+  }
+
+  private static void sendTheTrace() {
+    W3CTraceContextPropagator.getInstance()
+        .inject(Context.current(), new HashMap<String, String>(), Map::put);
+  }
+
+  @Test
+  void theStateOfATraceThatARequestLeavesOnItsThread() throws Exception {
+    request(() -> leaveASpanWith(TraceState.builder().put("vendor", "ann").build()));
+    assertDoesNotRaise(() -> assertThat(vendorsState()).isEqualTo("ann"));
+    request(() -> leaveASpanWith(TraceState.builder().put("vendor", readReligion()).build()));
+    assertDoesNotRaise(() -> Span.current().getSpanContext().getTraceId());
+    assertRaises(() -> assertThat(vendorsState()).isEqualTo("a faith"));
+    assertRaises(() -> Span.current().getSpanContext().toString());
+    assertRaises(BaggageTest::sendTheTrace);
+  }
+
+  @Test
+  void aTraceWithNoStateHasNoLabel() throws Exception {
+    request(
+        () -> {
+          readReligion();
+          leaveASpanWith(TraceState.builder().build());
+        });
+    assertDoesNotRaise(BaggageTest::sendTheTrace);
   }
 
   @Test
