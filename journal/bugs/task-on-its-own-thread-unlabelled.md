@@ -13,4 +13,8 @@
 **Second inputs.** A plain thread that completed a future itself, with what a scope had returned through an interface, leaked as well. Such a future now has the label that a store into the heap would have.
 The first test of that kept failing, and the fix was suspected. The test's own fixture had no barriers.
 
+That fix was in the futures' advice alone, and the tester then handed the same result over by a queue, an `Exchanger` and a `SubmissionPublisher`. A cache and a reactive sink leaked it too.
+The rule now has one home, `Mark.labelToGive`, which queues, caches, sinks, mailboxes and Quartz's job data all ask. Mailboxes and Quartz have no test of this input.
+Failsafe on a plain `Executor` was reported as well, and is no leak: its future then gives null, and not the task's result.
+
 **Test.** `OwnThreadsTest`.

@@ -7,6 +7,7 @@ import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Reflected;
 import java.util.Arrays;
 import java.util.Collections;
@@ -114,7 +115,7 @@ public final class Ledger {
     if (!writer.hasZone()) {
       writer = Custody.current();
     }
-    record(key, value, Custody.ofResults(), conditional);
+    record(key, value, Mark.labelToGive(), conditional);
   }
 
   public void record(

@@ -76,7 +76,7 @@ public final class QuartzJobs implements Weaving {
   static final class Put {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.AllArguments Object[] arguments) {
-      Label label = Custody.ofResults();
+      Label label = Mark.labelToGive();
       Object value = arguments[arguments.length - 1];
       if (!DATA.settle().covers(label)
           && (value == null || Profile.isBare(value))
@@ -90,7 +90,7 @@ public final class QuartzJobs implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) @Nullable Object value) {
       if (Profile.isBare(value)) {
-        DATA.join(Custody.ofResults());
+        DATA.join(Mark.labelToGive());
       }
     }
   }
@@ -141,7 +141,7 @@ public final class QuartzJobs implements Weaving {
   static final class Schedule {
     @Advice.OnMethodEnter(inline = false)
     static void enter() {
-      STORED.join(Custody.ofResults());
+      STORED.join(Mark.labelToGive());
     }
   }
 
@@ -153,7 +153,7 @@ public final class QuartzJobs implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static Object enter(@Advice.Argument(0) Object trigger, @Advice.Argument(1) Object job) {
       if (hasAlterableData(job) || hasAlterableData(trigger)) {
-        DATA.join(Custody.ofResults());
+        DATA.join(Mark.labelToGive());
       }
       return Custody.of(all()).resume(Tenure.TASK);
     }

@@ -80,13 +80,20 @@ public final class Mark {
 
   /** This thread is about to give the holder its value. */
   public static void give(Object holder) {
-    Label label = Custody.ofResults();
-    if (isOutsideAnyTask()) {
-      label = label.join(HeapBarriers.ofUntrackedResults());
-    }
+    Label label = labelToGive();
     if (!Label.PUBLIC.covers(label)) {
       of(holder).join(label);
     }
+  }
+
+  /**
+   * The label of a value that this thread hands to another. Outside any task, no scope remembers
+   * the zones that it has left, so it has what a store into the heap would have.
+   */
+  public static Label labelToGive() {
+    Label label = Custody.ofResults();
+    Label returned = HeapBarriers.ofUntrackedResults();
+    return label.covers(returned) || !isOutsideAnyTask() ? label : label.join(returned);
   }
 
   /** Whether this thread has neither a zone nor a scope that remembers those it has left. */

@@ -161,7 +161,7 @@ public final class Queues implements Weaving {
 
   /** Who fills a queue is asked anew for each item, until it has a label. */
   private static void give(Object queue) {
-    Label label = Custody.ofResults();
+    Label label = Mark.labelToGive();
     if (!Label.PUBLIC.covers(label) && (Mark.find(queue) != null || isForData(queue, Call.GIVE))) {
       anyLabelled = true;
       Mark.of(queue).join(label);

@@ -4,12 +4,12 @@ import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Kind;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
@@ -42,7 +42,7 @@ public final class Mailboxes implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(
         @Advice.This Object mailbox, @Advice.AllArguments @Nullable Object[] arguments) {
-      if (!Label.PUBLIC.covers(Custody.ofResults())
+      if (!Label.PUBLIC.covers(Mark.labelToGive())
           && Arrays.stream(arguments).noneMatch(Sealed.class::isInstance)
           && Author.of(mailbox.getClass()) == Author.LIBRARY
           && Callers.isApplicationCalling(mailbox)) {

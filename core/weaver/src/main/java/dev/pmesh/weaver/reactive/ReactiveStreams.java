@@ -105,7 +105,7 @@ public final class ReactiveStreams implements Weaving {
       List<Custody> waiting = anyWaited ? WAITING.get(operator) : null;
       if (waiting != null) {
         synchronized (waiting) {
-          raise(waiting, Custody.ofResults());
+          raise(waiting, Mark.labelToGive());
         }
       }
     }

@@ -11,13 +11,13 @@ import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
 import com.google.common.collect.MapMaker;
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Level;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Kind;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
@@ -101,7 +101,7 @@ public final class Sinks implements Weaving {
   }
 
   private static boolean hasBareLabel(@Nullable Object item) {
-    return !(item instanceof Sealed) && !Label.PUBLIC.covers(Custody.ofResults());
+    return !(item instanceof Sealed) && !Label.PUBLIC.covers(Mark.labelToGive());
   }
 
   /** Operators use sinks of their own, within one subscription. */
@@ -179,7 +179,7 @@ public final class Sinks implements Weaving {
       Level emitter = Level.current();
       return subscriber != null
           && (emitter == null || emitter.isWithin(subscriber))
-          && subscriber.accepts(Custody.ofResults());
+          && subscriber.accepts(Mark.labelToGive());
     }
   }
 }
