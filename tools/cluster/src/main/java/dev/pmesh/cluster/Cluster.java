@@ -110,23 +110,16 @@ public final class Cluster implements AutoCloseable {
 
   /** As {@link #awaitReady()}, and tells of each broker that waits for an operator, and why. */
   public void awaitReady(Consumer<String> held) {
+    Set<String> told = new HashSet<>();
+    Runnable tell = () -> whyBrokersAreHeld().filter(told::add).forEach(held);
     if (folder.isUnfounded()) {
-      founding().tell();
+      founding(tell).tell();
     }
     for (Place place : places(Kind.DATABASE)) {
       topology.copies(place.group()).ifPresent(shard -> awaitServing(place, shard));
     }
     folder.noteDatabasesMade();
-    Set<String> told = new HashSet<>();
-    children.forEach(
-        (place, child) ->
-            child.await(
-                "listening",
-                START_LIMIT,
-                () -> {
-                  whyBrokersAreHeld().filter(told::add).forEach(held);
-                  return up(place);
-                }));
+    children.keySet().forEach(place -> awaitListening(place, tell));
     Credentials operator = folder.credentials(Role.OPERATOR);
     for (int queue : places(Kind.BROKER).stream().map(Place::group).distinct().toList()) {
       try (Brokers brokers = Brokers.connect(operator, topology.queue(queue).bootstrap())) {
@@ -140,12 +133,23 @@ public final class Cluster implements AutoCloseable {
    * stores then wait too, so ask this before {@link #awaitReady}.
    */
   public boolean rootsAreLost() {
-    return !folder.isUnfounded() && founding().hasLostAll();
+    return !folder.isUnfounded() && founding(() -> {}).hasLostAll();
   }
 
-  private Founding founding() {
+  private void awaitListening(Place place, Runnable meanwhile) {
+    child(place)
+        .await(
+            "listening",
+            START_LIMIT,
+            () -> {
+              meanwhile.run();
+              return up(place);
+            });
+  }
+
+  private Founding founding(Runnable meanwhile) {
     List<Place> own = topology.roots().stream().filter(places::contains).toList();
-    own.forEach(root -> child(root).await("listening", START_LIMIT, () -> up(root)));
+    own.forEach(root -> awaitListening(root, meanwhile));
     return new Founding(folder, own);
   }
 

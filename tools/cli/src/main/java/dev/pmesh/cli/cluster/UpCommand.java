@@ -131,7 +131,8 @@ public final class UpCommand implements Subcommand {
   private void migrate(ClusterFolder folder) {
     try {
       if (StoreAccess.migrate(folder) > 0) {
-        output.note("Migrated the databases, which may now turn away the guards of earlier releases.");
+        output.note(
+            "Migrated the databases, which may now turn away the guards of earlier releases.");
       }
     } catch (SQLException e) {
       output.note("warning: " + e.getMessage());
