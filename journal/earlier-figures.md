@@ -553,3 +553,17 @@ The tuned code that became 0ec81624 took turns with 135fd41f, and is "today's" h
 | Completed at 14,000 | 41%; 83%; 84%, where today's has 53%; 98%; 99% |
 
 Why the step of 12,000 fares worse today is not known. The tax of 87e1fe6a was [2.0 to 3.6](#the-main-job-at-67e30b76), and it held under 8,000. The goal of twice that capacity is not shown.
+
+## The main job at c9364ab4
+
+The services' own work was a spin on a clock. The command was `bench-turns workloads/evening-peak.json --rate 6000 --turns 5 --warmup 75`.
+The command ran three times at c9364ab4. The host withheld about 2% of the cores in the first two runs, and none in the third. A ± is two standard errors within a run.
+
+| Runs 1; 2; 3 | Baseline | Mesh | Ratios | Median | Goal |
+| --- | --- | --- | --- | --- | --- |
+| p99 wait, ms: **the tax** | 46; 44; 37 | 113; 90; 59 | 2.46 ± 1.07; 2.05 ± 1.01; 1.60 ± 0.37 | **2.05** | 1.05 |
+| p50 wait, ms | 17.9; 17.3; 14.8 | 27.7; 25.1; 19.6 | | | |
+| CPU a request, all processes, µs | 2,791; 2,721; 2,353 | 3,604; 3,698; 3,382 | 1.29; 1.36; 1.44 | **1.36** | 1.05 |
+
+- Every run kept the promises, with no needless block. [The journal](only-fixes.md#what-the-fixes-cost) compares them with 135fd41f.
+- The second turn, which has a tightening, was the worst of each run, with a p99 of 188, 136 and 110 ms.

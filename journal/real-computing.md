@@ -50,3 +50,19 @@ That is a quarter of the usual rate, with a short warm-up, so these figures comp
 - It failed with over 40% of the cores idle. A call's p99 until its handler rose from 4 ms to about 400. Presumably the work holds up an instance's one event loop, whose number is chosen by the declared time.
 
 With those barriers, and a load of 60 to 230 on the machine, every workload's check passed but that of `faults.json`. It kept the promises, but its roots fell behind the timetable and gave no lease at the end, as they had [before](stand-in.md#every-workload-in-the-checks) under such a load.
+
+## With the new barriers
+
+The same command ran three times at ae20ebad and at 4ca2bc67, in turn. The latter also has the SQL planner, the adapters' interface and other changes, so this is not the barriers' gain alone.
+
+| Runs 1; 2; 3, at 1,500 a second | ae20ebad | 4ca2bc67 |
+| --- | --- | --- |
+| CPU ratio | 2.00; 2.07; 2.30 | 1.69; 1.70; 1.68 |
+| The tax | Over 1% failed, each time | 3.01; 1.61; 1.58 |
+| Guarded median, ms (the baseline's is 14 to 18) | 55; 72; 55 | 25; 20; 20 |
+| Guarded calls, over the baseline's | 0.71; 0.77; 0.87 | 0.995 in each |
+
+The host made the first run of 4ca2bc67 wait most. At the usual 6,000 a second, where ae20ebad was not run, **4ca2bc67 still fails over 1% of its requests,** with a median of 87 to 95 ms against 16 and a CPU ratio of 1.54 to 1.56.
+The spin's ratio at that rate was 1.36, so the added CPU went from about 980 µs a request to 1,480. Compilers take 9% of the guarded side's CPU, against 3%.
+
+Why requests fail was not traced, and there is no table of where that time goes. The CPU alone is 25 of 32 cores, with the baseline's cluster at rest beside it, so the machine may simply be full. An instance's one event loop is the other suspect. Take that table first.
