@@ -70,7 +70,7 @@ public final class Correction {
     Installation installation = Installation.read(access);
     Declassifier approved = approved(name);
     new RestoreToken(Control.of(gate), installation.name()).verify(access);
-    Table table = find(Installation.read(access), name);
+    Table table = Rereading.untilSteady(operator, () -> find(Installation.read(access), name));
     new HighWater(Control.of(gate), installation.name())
         .raise(access, Map.of(table.key(), approved.apply(Label.PUBLIC)));
     return Locks.briefly(

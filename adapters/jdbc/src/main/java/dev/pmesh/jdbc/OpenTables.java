@@ -218,6 +218,10 @@ final class OpenTables {
   }
 
   private Table load(Entry table) throws SQLException {
+    return Rereading.untilSteady(operator, () -> loadOnce(table));
+  }
+
+  private Table loadOnce(Entry table) throws SQLException {
     // Enrolling a partition that has rows changes the stamp, as a guard may at any time.
     String stamp = Queries.run(operator, "SELECT pmesh.at(NULL)").get(0);
     if (!stamp.equals(schema.stamp())) {

@@ -3,7 +3,6 @@ package dev.pmesh.jdbc;
 import com.google.common.collect.Lists;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Call;
-import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Effects;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
@@ -30,7 +29,6 @@ import java.util.TreeSet;
 /** Finds the tables and views that a guard would refuse, by the guard's own rules. */
 public final class UnusableTables {
   private static final int TABLES_PER_QUERY = 500;
-  private static final int ATTEMPTS = 5;
 
   /** A partition is reported only if a view names it. */
   private static final String NAMES =
@@ -75,25 +73,16 @@ public final class UnusableTables {
       return List.of();
     }
     Scripts.catchUp(operator);
-    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      try {
-        return Queries.inTransaction(
-            operator,
-            () -> {
-              // Names are printed as a guard sees them.
-              access.run("SET LOCAL search_path = pg_catalog");
-              return new UnusableTables(policy, access).examine(operator);
-            });
-      } catch (SQLException e) {
-        if (!Database.STALE.equals(e.getSQLState())) {
-          throw e;
-        }
-      }
-    }
-    throw new SQLException(
-        "the schema kept changing while its tables were examined:"
-            + " run this again once the migration has ended",
-        "55006");
+    return Rereading.untilSteady(
+        operator,
+        () ->
+            Queries.inTransaction(
+                operator,
+                () -> {
+                  // Names are printed as a guard sees them.
+                  access.run("SET LOCAL search_path = pg_catalog");
+                  return new UnusableTables(policy, access).examine(operator);
+                }));
   }
 
   private List<String> examine(Connection operator) throws SQLException {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.reflect.Reflection;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -160,6 +164,47 @@ class RowSecurityTest extends OnOwnDatabase {
     for (String table : FILLED) {
       assertThat(unguarded("TABLE " + table)).as(table).hasSize(2);
     }
+  }
+
+  @Test
+  void commandsGoOnWhenTheStampChangesBetweenTwoOfTheirStatements() throws Exception {
+    unguarded("CREATE TABLE t_late AS SELECT 1 AS id");
+    site.mesh.apply(opening("*", POLICY + "  t_late: []\n"));
+    Policy policy = site.mesh.policy();
+
+    try (Connection operator = overtakenOnce(site.operator())) {
+      Enrolment.enrol(operator, site.database, site::operator, site.mesh.registry(), policy);
+    }
+    try (Connection operator = overtakenOnce(site.operator())) {
+      assertThat(Unenrolment.unenrol(operator, site.mesh.registry(), policy, "ops", record -> {}))
+          .contains("notes", "t_late");
+    }
+
+    assertThat(unguarded("TABLE notes")).hasSize(2);
+  }
+
+  /** Changes the stamp right after this connection has first asked for it. */
+  private Connection overtakenOnce(Connection real) {
+    AtomicInteger sinceAsked = new AtomicInteger();
+    return Reflection.newProxy(
+        Connection.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("prepareStatement")
+              && (sinceAsked.get() > 0 || arguments[0].equals("SELECT pmesh.at(NULL)"))
+              && sinceAsked.incrementAndGet() == 2) {
+            // An open transaction may have changed it already, and another would wait for that.
+            if (real.getAutoCommit()) {
+              unguarded("SELECT pmesh.new_epoch()");
+            } else {
+              Site.run(real, "SELECT pmesh.new_epoch()");
+            }
+          }
+          try {
+            return method.invoke(real, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
   }
 
   @Test
