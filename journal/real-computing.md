@@ -66,3 +66,20 @@ The host made the first run of 4ca2bc67 wait most. At the usual 6,000 a second, 
 The spin's ratio at that rate was 1.36, so the added CPU went from about 980 µs a request to 1,480. Compilers take 9% of the guarded side's CPU, against 3%.
 
 Why requests fail was not traced, and there is no table of where that time goes. The CPU alone is 25 of 32 cores, with the baseline's cluster at rest beside it, so the machine may simply be full. An instance's one event loop is the other suspect. Take that table first.
+
+## Where the time goes at 6,000 a second
+
+This is one run of that command at 661ad760, with five turns and a warm-up of 75 s. Two builds ran beside its last turn, which spoils the p99s. A second run is left out, as the host withheld a third of the cores.
+
+| | Baseline | Guarded |
+| --- | --- | --- |
+| A request, ms: typical | 20 | 132 |
+| p99 of the first four turns | 43; 62; 41; 85 | 351; failed; 390; failed |
+| A call up to its handler: typical; p99 | 0.85; 14 | **12.8; 140** |
+| An emit | 8.8; 32 | 18; 102 |
+| A read | 0.6; 5.6 | 1.5; 24 |
+| CPU of services; of their compilers, µs a request | 1,704; 96 | 2,302; **349** |
+| Of brokers; databases; control nodes | 600; 270; 0 | 451; 263; 86 |
+| Idle; withheld by the host, % | 33; 5 | 22; 2 |
+
+The guarded side made 12% fewer calls, so its CPU is understated. **The machine was not full.** A fifth of it was idle while calls waited 15 times as long for their handlers, so they queue at single event loops.
