@@ -4,7 +4,7 @@ Independent reviewers (models) listed every way in which the manual, journal and
 A model checked each name against the known issues and its journal page, and that the tests which are named exist. It ran none of them. Bugs that were found later have only [their own pages](bugs).
 
 - **Fixed** gives the tests. The bug's page says which were seen to fail without the fix.
-- **Open** is in the [README](../README.md#known-issues) or [known issues](../docs/known-issues.md) under that name, and gives the test that is expected to fail. A bug that is only partly mended counts here.
+- **Open** is in the [known issues](../docs/known-issues.md) under that name, and gives the test that is expected to fail. A bug that is only partly mended counts here.
 - **Given up** is still listed there too. Its page argues that no rule can mend it. Most of those arguments are on paper, with no fix built.
 - **No bug** is a delay or refusal that the promises allow, a missing feature, speed, or a suspicion that proved wrong.
 

@@ -16,7 +16,7 @@ public final class ExpectedFailure {
   /**
    * Passes only if the assertion fails.
    *
-   * @param bug the bug's name in the README's known issues
+   * @param bug the bug's name in docs/known-issues.md
    */
   public static void of(String bug, Assertion assertion) {
     try {
@@ -28,6 +28,6 @@ public final class ExpectedFailure {
       throw new IllegalStateException("The test of " + bug + " broke before it could assert", e);
     }
     throw new AssertionError(
-        bug + " no longer shows. Remove this mark, and the bug's line in the README.");
+        bug + " no longer shows. Remove this mark, and the bug's row in the known issues.");
   }
 }

@@ -15,34 +15,47 @@ import org.junit.jupiter.api.Test;
 
 class KnownIssuesTest {
   private static final Path ROOT = Path.of(System.getProperty("pmesh.root"));
+  private static final Path PAGE = ROOT.resolve("docs/known-issues.md");
   private static final String THE_MARKS_OWN_MODULE = "evidence/expected";
   private static final Pattern MARK = Pattern.compile("ExpectedFailure\\.of\\(\\s*\"?([^\",]+)");
-  private static final Pattern ROW = Pattern.compile("(?m)^\\| [123] \\| ([^|]+) \\|");
   private static final Pattern LINK = Pattern.compile("\\[([^]]+)]\\([^)]*\\)");
 
   @Test
   void theManualNamesEachBugThatATestIsExpectedToShow() throws IOException {
-    List<String> listed =
-        Stream.concat(rows("README.md").stream(), rows("docs/known-issues.md").stream())
-            .flatMap(List::stream)
-            .toList();
-
-    assertThat(marked()).isNotEmpty().isSubsetOf(listed);
+    assertThat(marked()).isNotEmpty().isSubsetOf(bugs("[123]"));
   }
 
   /** The bugs of one row have one cause. */
   @Test
-  void aTestShowsEachRowOfTheReadme() throws IOException {
+  void aTestShowsEachRowOfLeaksLossesAndWrongAnswers() throws IOException {
     List<String> marked = marked();
+    String page = Files.readString(PAGE);
 
-    assertThat(rows("README.md"))
+    assertThat(rows(page.substring(0, page.indexOf("## Outages")), "[123]"))
         .isNotEmpty()
         .filteredOn(row -> Collections.disjoint(row, marked))
         .isEmpty();
   }
 
-  private static List<List<String>> rows(String page) throws IOException {
-    return names(ROW, ROOT.resolve(page))
+  @Test
+  void theReadmeCountsTheOpenBugsByRank() throws IOException {
+    assertThat(bugs("[123]")).doesNotHaveDuplicates();
+    assertThat(Files.readString(ROOT.resolve("README.md")))
+        .containsPattern(
+            "%d bugs are open\\D+%d\\D+%d\\D+%d\\D"
+                .formatted(
+                    bugs("[123]").size(), bugs("1").size(), bugs("2").size(), bugs("3").size()));
+  }
+
+  private static List<String> bugs(String ranks) throws IOException {
+    return rows(Files.readString(PAGE), ranks).stream().flatMap(List::stream).toList();
+  }
+
+  private static List<List<String>> rows(String text, String ranks) {
+    return Pattern.compile("(?m)^\\| " + ranks + " \\| ([^|]+) \\|")
+        .matcher(text)
+        .results()
+        .map(row -> row.group(1))
         .map(cell -> Splitter.on(", ").splitToList(LINK.matcher(cell).replaceAll("$1")))
         .toList();
   }
