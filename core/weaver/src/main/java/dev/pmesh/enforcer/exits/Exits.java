@@ -109,7 +109,8 @@ public final class Exits implements AutoCloseable {
   }
 
   static boolean guards(Gate gate) {
-    return GUARDED.contains(gate);
+    // The weak set is too many loads away for each write.
+    return gate == lastGate() || GUARDED.contains(gate);
   }
 
   public static boolean everGuarded() {

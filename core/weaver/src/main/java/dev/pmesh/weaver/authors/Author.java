@@ -28,12 +28,14 @@ public enum Author {
   /** The packages of that code. A framework that shares its top package is still a library. */
   private static final CopyOnWriteArrayList<String> PACKAGES = new CopyOnWriteArrayList<>();
 
+  private static volatile int homeCount;
+
   public static Author of(Class<?> type) {
     return Profile.of(type).author();
   }
 
   static int homeCount() {
-    return HOMES.size() + PACKAGES.size();
+    return homeCount;
   }
 
   /** Takes the code that is starting an enforcer on this thread for the application's. */
@@ -70,6 +72,11 @@ public enum Author {
     if (!location(type).isEmpty() && !location(type).equals(location(Author.class))) {
       HOMES.add(location(type));
     }
+    countHomes();
+  }
+
+  private static synchronized void countHomes() {
+    homeCount = HOMES.size() + PACKAGES.size();
   }
 
   /** An application in a listed library's package would be taken for that library. */

@@ -216,6 +216,11 @@ public final class Internals {
     return layers;
   }
 
+  /** Whether a stream of this class can have any {@link #layers} under it. */
+  public static boolean mayWrap(Class<?> stream) {
+    return !NEXT_FIELDS.get(stream).isEmpty();
+  }
+
   /** The last of the {@link #layers}. */
   public static @Nullable Object bottom(Object stream) {
     return Iterables.getLast(layers(stream), null);

@@ -14,6 +14,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.weaver.logs.StandardStreams;
 import dev.pmesh.weaver.runtime.Internals;
+import dev.pmesh.weaver.runtime.PerClass;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.io.BufferedWriter;
@@ -29,6 +30,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.ZipOutputStream;
 import net.bytebuddy.asm.Advice;
@@ -41,6 +43,21 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class BufferWeaving implements Weaving {
   private static final String COMPRESSOR = "java.util.zip.DeflaterOutputStream";
+
+  /** A generator asks for each token, and most write to memory. See {@link #exitUnder}. */
+  private static final PerClass<Boolean> MAY_LEAD_OUT =
+      new PerClass<>() {
+        @Override
+        protected Boolean workOut(Class<?> stream) {
+          return Internals.mayWrap(stream)
+              || Stream.of(
+                      FileOutputStream.class,
+                      FileChannel.class,
+                      SocketImpl.class,
+                      SocketChannel.class)
+                  .anyMatch(exit -> exit.isAssignableFrom(stream));
+        }
+      };
 
   @Override
   public void declare(Weaver weaver) {
@@ -92,8 +109,15 @@ public final class BufferWeaving implements Weaving {
    */
   private static @Nullable Backlog enter(Object keeper, @Nullable Object stream, boolean stays)
       throws IOException {
-    Zone zone = stream == null ? null : Exits.uncheckedWriter();
-    if (stream == null || zone == null) {
+    return stream == null || !MAY_LEAD_OUT.get(stream.getClass())
+        ? null
+        : enterLayers(keeper, stream, stays);
+  }
+
+  private static @Nullable Backlog enterLayers(Object keeper, Object stream, boolean stays)
+      throws IOException {
+    Zone zone = Exits.uncheckedWriter();
+    if (zone == null) {
       return null;
     }
     List<Object> layers = Internals.layers(stream);
@@ -129,7 +153,7 @@ public final class BufferWeaving implements Weaving {
 
   /** The keeper has passed all that it had to the stream, whose own buffers may still have it. */
   private static void drained(Object keeper, @Nullable Flushable stream) {
-    if (stream == null || !Exits.everGuarded()) {
+    if (stream == null || !MAY_LEAD_OUT.get(stream.getClass()) || !Exits.everGuarded()) {
       return;
     }
     try {
