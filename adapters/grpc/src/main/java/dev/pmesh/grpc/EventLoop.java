@@ -47,7 +47,7 @@ public final class EventLoop implements AutoCloseable {
       thread.execute(EventLoops::addThisThread);
       threads.add((EventLoopGroup) thread);
       executors.add(groupOf(thread));
-      headrooms.add(new Headroom());
+      headrooms.add(new Headroom(THREADS::getCurrentThreadCpuTime, System.nanoTime()));
     }
   }
 
@@ -129,11 +129,15 @@ public final class EventLoop implements AutoCloseable {
   public Executor orWhenBusy(Executor pool) {
     return task -> {
       int thread = currentThread();
-      if (thread >= 0
-          && headrooms.get(thread).isLeft(System.nanoTime(), THREADS.getCurrentThreadCpuTime())) {
-        task.run();
-      } else {
+      long began = System.nanoTime();
+      if (thread < 0 || !headrooms.get(thread).isLeft(began)) {
         pool.execute(task);
+        return;
+      }
+      try {
+        task.run();
+      } finally {
+        headrooms.get(thread).spend(System.nanoTime() - began);
       }
     };
   }

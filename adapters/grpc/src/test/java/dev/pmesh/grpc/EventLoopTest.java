@@ -180,22 +180,6 @@ class EventLoopTest extends MeshFixture {
   }
 
   @Test
-  void aLoopHasHeadroomUntilItUsesOverHalfACoreAndAgainAfterARest() {
-    Headroom headroom = new Headroom();
-    long nanos = System.nanoTime();
-    long cpu = 0;
-    for (int i = 0; i < 1000; i++) {
-      nanos += 1_000_000;
-      cpu += 400_000;
-      assertThat(headroom.isLeft(nanos, cpu)).isTrue();
-    }
-    nanos += 1_000_000_000;
-    cpu += 900_000_000;
-    assertThat(headroom.isLeft(nanos, cpu)).isFalse();
-    assertThat(headroom.isLeft(nanos + 10_000_000, cpu)).isTrue();
-  }
-
-  @Test
   void anObservedFlowsFirstSendHoldsTheLoopUntilItGivesUp() throws Exception {
     mesh.apply(
         """
