@@ -47,8 +47,18 @@ final class Instance {
   /** So often a spare gets a call, which shows whether it would be faster. */
   private static final long TRIED_EVERY_NANOS = SECONDS.toNanos(5);
 
-  /** Of all the channel's instances. */
-  private final Pace usual;
+  /** One that stalls gets a call so often, which shows when it is well again. */
+  private static final long PROBED_EVERY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** How long the calls to all of a channel's instances take. */
+  record Usual(Pace pace, Tail tail) {
+    Usual() {
+      this(new Pace(), new Tail());
+    }
+  }
+
+  private final Usual usual;
+  private final Suspicion suspicion;
 
   private final PickResult forUnary;
   private final PickResult forStream;
@@ -64,7 +74,7 @@ final class Instance {
   private class Answers extends ClientStreamTracer {
     @Override
     public void inboundMessage(int number) {
-      heardNanos = clock.getAsLong();
+      hear();
     }
 
     @Override
@@ -72,7 +82,7 @@ final class Instance {
       switch (status.getCode()) {
         case UNAVAILABLE -> refusedNanos = clock.getAsLong();
         case DEADLINE_EXCEEDED, CANCELLED -> {}
-        default -> heardNanos = clock.getAsLong();
+        default -> hear();
       }
     }
   }
@@ -81,6 +91,7 @@ final class Instance {
   private final class UnaryCall extends Answers {
     private long sentNanos;
     private boolean counted;
+    private boolean sample;
     private boolean closed;
 
     @Override
@@ -95,6 +106,7 @@ final class Instance {
     public synchronized void outboundHeaders() {
       counted = !closed;
       sentNanos = clock.getAsLong();
+      sample = counted && suspicion.begin(sentNanos);
       if (counted && open.getAndIncrement() == 0) {
         heardNanos = sentNanos;
       }
@@ -103,15 +115,18 @@ final class Instance {
     @Override
     public synchronized void streamClosed(Status status) {
       closed = true;
+      super.streamClosed(status);
       if (counted) {
         open.decrementAndGet();
-        time(sentNanos, status.isOk());
+        boolean late = time(sentNanos, status.isOk());
+        if (sample) {
+          suspicion.end(late, clock.getAsLong());
+        }
       }
-      super.streamClosed(status);
     }
   }
 
-  Instance(Subchannel subchannel, Pace usual, double share, LongSupplier clock) {
+  Instance(Subchannel subchannel, Usual usual, double share, LongSupplier clock) {
     this.usual = usual;
     this.forUnary = traced(subchannel, UnaryCall::new);
     this.forStream = traced(subchannel, Answers::new);
@@ -119,18 +134,27 @@ final class Instance {
     this.clock = clock;
     this.readyNanos = clock.getAsLong();
     this.heardNanos = readyNanos;
+    this.suspicion = new Suspicion(readyNanos);
     this.refusedNanos = readyNanos - SHUNNED_NANOS;
   }
 
-  private void time(long sentNanos, boolean succeeded) {
+  private void hear() {
+    long now = clock.getAsLong();
+    suspicion.silentFor(now - heardNanos, open.get());
+    heardNanos = now;
+  }
+
+  /** Notes how long a call took, and says whether that was late. */
+  private boolean time(long sentNanos, boolean succeeded) {
     long now = clock.getAsLong();
     double level = Pace.levelOf(now - sentNanos);
     if (succeeded) {
-      usual.note(level, level, sentNanos, now);
+      usual.pace.note(level, level, sentNanos, now);
     }
-    double presumed = usual.level();
+    double presumed = usual.pace.level();
     // An instance that fails at once must not draw the others' calls.
     pace.note(succeeded ? level : Math.max(level, presumed), presumed, sentNanos, now);
+    return succeeded && usual.tail.isLate(level, presumed, now);
   }
 
   private static PickResult traced(Subchannel subchannel, Supplier<ClientStreamTracer> tracers) {
@@ -159,6 +183,10 @@ final class Instance {
     return Double.isNaN(level) || isSilent(now) || now - refusedNanos < SHUNNED_NANOS
         ? Double.POSITIVE_INFINITY
         : level;
+  }
+
+  int suspicion() {
+    return suspicion.weight();
   }
 
   private boolean isSilent(long now) {
@@ -193,7 +221,7 @@ final class Instance {
   }
 
   /** The chance that it takes its turn. Youth counts only beside an older instance. */
-  double willingness(long now, long oldestNanos, double bestOffer) {
+  double willingness(long now, long oldestNanos, double bestOffer, int leastSuspicion) {
     if (isSilent(now)) {
       return 0;
     }
@@ -204,6 +232,12 @@ final class Instance {
         readyNanos - oldestNanos < TOGETHER_NANOS
             ? 1
             : warmth(now - readyNanos) / warmth(now - oldestNanos);
+    int suspected = suspicion() - leastSuspicion;
+    if (suspected > 0 && (open.get() > 0 || now - heardNanos < PROBED_EVERY_NANOS)) {
+      grown = Math.min(grown, Math.exp(-suspected));
+    } else if (suspected > 0) {
+      return grown;
+    }
     double excess = pace.level() - bestOffer - SLOW;
     return excess > 0 && pace.isSettled()
         ? Math.min(grown, Math.max(2 * LEAST_WILLINGNESS, Math.exp(-STEEPNESS * excess)))

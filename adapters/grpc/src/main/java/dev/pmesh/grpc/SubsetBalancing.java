@@ -63,7 +63,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
     private final LoadBalancer roundRobin;
 
     private final Map<Subchannel, Instance> ready = new LinkedHashMap<>();
-    private final Pace usual = new Pace();
+    private final Instance.Usual usual = new Instance.Usual();
     private int width = Fleet.MAX_CONNECTIONS;
 
     /** The instances in use come first, then the spares. */

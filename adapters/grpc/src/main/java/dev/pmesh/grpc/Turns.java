@@ -52,8 +52,13 @@ final class Turns extends SubchannelPicker {
             ? ready.get(Math.floorMod(turn, ready.size()))
             : at(ready, ((turn * GOLDEN_STEP) >>> 11) * 0x1p-53);
     double bestOffer = Double.POSITIVE_INFINITY;
+    int leastSuspicion = Integer.MAX_VALUE;
     for (Instance instance : ready) {
-      bestOffer = Math.min(bestOffer, instance.offer(now));
+      double offer = instance.offer(now);
+      if (offer < Double.POSITIVE_INFINITY) {
+        bestOffer = Math.min(bestOffer, offer);
+        leastSuspicion = Math.min(leastSuspicion, instance.suspicion());
+      }
       asked = !even && instance.isUntried(now) ? instance : asked;
     }
     // One draw for all, or the instances of a slow machine would take each other's turns.
@@ -61,7 +66,7 @@ final class Turns extends SubchannelPicker {
     Instance best = asked;
     double bestWillingness = 0;
     for (List<Instance> left = ready; ; asked = at(left, random.getAsDouble())) {
-      double willingness = asked.willingness(now, oldestNanos, bestOffer);
+      double willingness = asked.willingness(now, oldestNanos, bestOffer, leastSuspicion);
       if (draw < willingness && !asked.isBehind(ready)) {
         return asked;
       }

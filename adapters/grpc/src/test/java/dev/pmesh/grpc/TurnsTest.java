@@ -1,17 +1,21 @@
 package dev.pmesh.grpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.math.Quantiles;
 import io.grpc.ClientStreamTracer;
 import io.grpc.LoadBalancer.Subchannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import io.grpc.util.ForwardingSubchannel;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -21,6 +25,8 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A caller makes one call a millisecond, on a simulated clock. */
 class TurnsTest {
@@ -28,8 +34,9 @@ class TurnsTest {
 
   private final Queue<Open> open = new PriorityQueue<>(Comparator.comparingLong(Open::until));
   private final RandomGenerator random = new SplittableRandom(1);
-  private final Pace usual = new Pace();
+  private final Instance.Usual usual = new Instance.Usual();
   private long now;
+  private int millisBetweenCalls = 1;
 
   private Instance instance(double share) {
     Subchannel unused =
@@ -57,7 +64,7 @@ class TurnsTest {
     Turns turns = new Turns(ready, () -> now, random::nextDouble);
     Multiset<Instance> taken = HashMultiset.create();
     for (int i = 0; i < 1000; i++) {
-      now += MILLISECONDS.toNanos(1);
+      now += MILLISECONDS.toNanos(millisBetweenCalls);
       while (!open.isEmpty() && open.peek().until() <= now) {
         Open done = open.remove();
         done.call().streamClosed(done.status());
@@ -138,6 +145,74 @@ class TurnsTest {
     assertThat(call(ready, at -> at.equals(frozen) ? 5000 : 20, any -> Status.OK).count(frozen))
         .isLessThanOrEqualTo(252);
     assertThat(call(ready).count(frozen)).isZero();
+  }
+
+  /** As the stand-in's fault: slices of up to 120 ms take 60% of its time. */
+  private BitSet stoppedMillis(int from, int to) {
+    BitSet stopped = new BitSet();
+    for (int at = from; at < to; ) {
+      int slice = 1 + random.nextInt(120);
+      stopped.set(at, at + slice);
+      at += slice * 5 / 3;
+    }
+    return stopped;
+  }
+
+  /** The instance must run as the call comes, after a read, and after an emit. */
+  private int millisWith(BitSet stopped, int extra) {
+    int start = (int) NANOSECONDS.toMillis(now);
+    int at = stopped.nextClearBit(start + 1);
+    at = stopped.nextClearBit(at + 3 + extra);
+    return stopped.nextClearBit(at + 8 + random.nextInt(16)) + 1 - start;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aStarvedInstanceLeavesTheSlowestCallsWithinTwiceTheCalmOnes(int millisBetweenCalls) {
+    this.millisBetweenCalls = millisBetweenCalls;
+    Instance starved = instance(1);
+    List<Instance> ready = List.of(starved, instance(0));
+    BitSet stopped = stoppedMillis(12_000, 44_000);
+    List<Integer> took = new ArrayList<>();
+    ToIntFunction<Instance> millis =
+        at -> {
+          // The spare has callers of its own, and is slower for those that it takes over.
+          took.add(at.equals(starved) ? millisWith(stopped, 0) : millisWith(new BitSet(), 4));
+          return took.get(took.size() - 1);
+        };
+    while (now < SECONDS.toNanos(12)) {
+      call(ready, millis, any -> Status.OK);
+    }
+    double calm = Quantiles.percentiles().index(99).compute(took);
+    took.clear();
+    while (now < SECONDS.toNanos(44)) {
+      call(ready, millis, any -> Status.OK);
+    }
+    assertThat(Quantiles.percentiles().index(99).compute(took)).isLessThan(2 * calm);
+    while (now < SECONDS.toNanos(48)) {
+      call(ready, millis, any -> Status.OK);
+    }
+    assertThat(call(ready, millis, any -> Status.OK).count(starved)).isGreaterThan(980);
+  }
+
+  @Test
+  void anInstanceKeepsItsCallsThroughACollectorsPauses() {
+    Instance pausing = instance(1);
+    List<Instance> ready = List.of(pausing, instance(0));
+    BitSet stopped = new BitSet();
+    for (int at = 0; at < 30_000; at += 400) {
+      stopped.set(at, at + 25);
+    }
+    int kept = 0;
+    for (int second = 0; second < 30; second++) {
+      kept +=
+          call(
+                  ready,
+                  at -> millisWith(at.equals(pausing) ? stopped : new BitSet(), 0),
+                  any -> Status.OK)
+              .count(pausing);
+    }
+    assertThat(kept).isGreaterThan(28_500);
   }
 
   @Test
