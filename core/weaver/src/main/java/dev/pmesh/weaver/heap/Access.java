@@ -57,6 +57,22 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
         : Shown.duringAWrite(backing.innermost(receiver), visit == null ? this : visit);
   }
 
+  @Override
+  public @Nullable Shortcut shortcut() {
+    if (empties || (call.storesItsFunctionsResult() && write != Write.BEFORE)) {
+      return null;
+    }
+    if (write != Write.BEFORE) {
+      return new Shortcut(Shortcut.READ, backing, this, write == Write.NEVER);
+    }
+    boolean reads = !backing.isContainer() || call.takesAFunction();
+    return new Shortcut(
+        Shortcut.STAMPED | (reads ? Shortcut.READ : 0),
+        backing,
+        call.isUsed() || call.takesAFunction() ? this : null,
+        !call.takesAFunction());
+  }
+
   private boolean isStampedAsOwn(Object contents) {
     return Memory.LINKED.mark(contents) != 0
         && (Memory.LINKED.needsNoWrite(contents)

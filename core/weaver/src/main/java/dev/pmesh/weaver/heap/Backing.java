@@ -90,7 +90,7 @@ final class Backing {
         }
       };
 
-  private final Class<?> type;
+  final Class<?> type;
   private final boolean container;
   private final boolean inert;
   private final boolean ofJdk;
@@ -99,7 +99,7 @@ final class Backing {
   private final boolean entry;
   private final boolean scratch;
 
-  private final long link;
+  final long link;
 
   /** What the link counts towards {@link #MAX_DEPTH}. Nested builders cannot form a circle. */
   private final int step;
@@ -107,9 +107,12 @@ final class Backing {
   private final long[] shadows;
 
   /** The fields in which a framework's object may keep an array that it was {@link Shown}. */
-  private final long[] arrays;
+  final long[] arrays;
 
   final boolean isCache;
+
+  /** See {@link Births#takesAMark}. */
+  final boolean takesAMark;
 
   /** The effect of any call that only reads such an object as a whole. */
   final Effect reading = new Reading(true);
@@ -137,6 +140,11 @@ final class Backing {
     public void after(Object receiver, @Nullable Object first, @Nullable Object result) {
       read(receiver, withOrder);
     }
+
+    @Override
+    public Shortcut shortcut() {
+      return Shortcut.reading(Backing.this, this);
+    }
   }
 
   private Backing(Class<?> type) {
@@ -146,6 +154,7 @@ final class Backing {
     }
     this.type = type;
     this.isCache = Role.CACHE.covers(type);
+    this.takesAMark = Births.takesAMark(type);
     this.scratch = Scratch.includes(type);
     this.shadows = Shadows.of(type);
     this.ofJdk = base.getClassLoader() == null;
@@ -374,7 +383,7 @@ final class Backing {
     Object each = holder;
     for (int depth = 1; ; ) {
       Object next = depth < MAX_DEPTH ? backing.next(each) : null;
-      if (!backing.inert && (next == null || !backing.ofJdk || !backing.container)) {
+      if (next == null ? !backing.inert : backing.isStampedAsAWrapper()) {
         if (backing.entry) {
           Memory.LINKED.watch(ENTRY_VALUE);
         }
@@ -396,6 +405,59 @@ final class Backing {
       each = next;
       backing = backing.ofNext(next);
     }
+  }
+
+  /** Has a new object marked as its request's, and what it wraps if that was made with it. */
+  void adopt(Object made) {
+    Backing backing = this;
+    Object each = made;
+    for (int depth = 0; depth < MAX_DEPTH; depth++) {
+      if (backing.takesAMark ? !Memory.LINKED.markAsNew(each) : !Births.isASet(backing.type)) {
+        return;
+      }
+      each = backing.next(each);
+      if (each == null) {
+        return;
+      }
+      backing = backing.ofNext(each);
+    }
+  }
+
+  boolean isStampedAsAWrapper() {
+    return !inert && !(ofJdk && container);
+  }
+
+  /** A site lasts for good, so it must hold no other class. */
+  static boolean isNeverUnloaded(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return loader == null || loader == Backing.class.getClassLoader();
+  }
+
+  /** Those of the object and of all that it wraps. Null if their headers cannot stand for them. */
+  @Nullable List<Backing> chainOf(Object holder) {
+    List<Backing> chain = new ArrayList<>();
+    for (Object each = holder; each != null; each = chain.get(chain.size() - 1).next(each)) {
+      Backing backing = chain.isEmpty() ? this : of(each.getClass());
+      if (backing.type != each.getClass()
+          || backing.shadows.length > 0
+          || !isNeverUnloaded(backing.type)
+          || chain.size() == MAX_DEPTH - 1) {
+        return null;
+      }
+      chain.add(backing);
+    }
+    return chain;
+  }
+
+  /** Whether a call can give a stamp only to the last of them. */
+  static boolean endTellsAll(List<Backing> chain) {
+    Backing last = chain.get(chain.size() - 1);
+    for (Backing each : chain) {
+      if (each != last && !(each.ofJdk && each.container && !each.inert)) {
+        return false;
+      }
+    }
+    return last.link == NO_LINK && last.arrays.length == 0;
   }
 
   Object innermost(Object holder) {

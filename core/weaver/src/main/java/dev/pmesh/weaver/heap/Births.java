@@ -6,6 +6,7 @@ import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.NEWARRAY;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 
+import dev.pmesh.weaver.authors.Treatment;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,9 +23,10 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -71,16 +73,42 @@ final class Births {
           "java/util/stream/\\w+.(collect|toArray)|java/util/\\w+.toArray"
               + "|java/lang/String.(toCharArray|getBytes|split)|java/lang/reflect/Array.newInstance");
 
+  /** So are the arrays that a library's methods of such a name give. */
+  private static final Pattern ENCODES =
+      Pattern.compile("(to|write|encode|decode|serialize|read|digest|doFinal)([A-Z]\\w*)?");
+
+  private static final Pattern CREATES = Pattern.compile("(create|new)([A-Z]\\w*)?");
+
   private Births() {}
 
   private static Set<String> namesOf(Set<Class<?>> types) {
     return types.stream().map(Type::getInternalName).collect(Collectors.toUnmodifiableSet());
   }
 
+  static boolean isAContainer(String type) {
+    return HOLDERS_BY_NAME.contains(type) || WRAPPERS_BY_NAME.contains(type);
+  }
+
+  /** Its map has its contents. */
+  static boolean isASet(Class<?> type) {
+    return WRAPPERS.contains(type);
+  }
+
+  /** False for most classes that never have one. It loads no class, and runs no barrier. */
   static boolean mayHaveAMark(Class<?> type) {
-    return type.isArray()
-        || HOLDERS.contains(type)
-        || (type.getClassLoader() != null && type.getName().endsWith(BUILDER));
+    return type.isArray() || type.getClassLoader() != null || HOLDERS.contains(type);
+  }
+
+  /** Whether a new object of the class is to have one. */
+  static boolean takesAMark(Class<?> type) {
+    if (type.isArray() || type.getClassLoader() == null) {
+      return mayHaveAMark(type);
+    }
+    return type.getName().endsWith(BUILDER)
+        || (Treatment.of(type.getName(), type.getClassLoader()) == Treatment.OPAQUE
+            && !ConcurrentMap.class.isAssignableFrom(type)
+            && Stream.of(Role.CACHE, Role.SERVICE, Role.ADVISED, Role.INTERNER)
+                .noneMatch(role -> role.covers(type)));
   }
 
   /** The {@linkplain JdkWeaver#kindsOf kinds} of all that may have one. */
@@ -90,13 +118,10 @@ final class Births {
         .reduce(JdkWeaver.kindsOf(byte[].class), (some, more) -> some | more);
   }
 
-  /** What takes the mark for a new object, if anything does. */
-  static @Nullable Object contentsOf(Object made) {
+  /** What has the contents of a new map or set. */
+  static Object contentsOf(Object made) {
     Class<?> type = made.getClass();
-    Object contents = WRAPPERS.contains(type) ? Backing.of(type).innermost(made) : made;
-    return mayHaveAMark(contents.getClass()) && !Memory.LINKED.isOrderedByUse(contents)
-        ? contents
-        : null;
+    return WRAPPERS.contains(type) ? Backing.of(type).innermost(made) : made;
   }
 
   static void weave(Body body, Body.Step step) {
@@ -123,7 +148,8 @@ final class Births {
   private static void weaveCall(Body body, Body.Step step, MethodInsnNode call) {
     if (call.name.equals(Code.CONSTRUCTOR)) {
       boolean holds = HOLDERS_BY_NAME.contains(call.owner) && !call.desc.equals("(IFZ)V");
-      if ((holds || WRAPPERS_BY_NAME.contains(call.owner)) && leavesANewObject(body, step, call)) {
+      if ((holds || WRAPPERS_BY_NAME.contains(call.owner) || Arguments.isAFramework(call.owner))
+          && leavesANewObject(body, step, call)) {
         after(body, step, holds ? "born" : "adopt");
       }
     } else if (call.desc.endsWith(";") || call.desc.contains(")[")) {
@@ -134,10 +160,24 @@ final class Births {
         after(body, step, "bornBuffer");
       } else if (call.name.equals("collect") && groups(body, step)) {
         after(body, step, "adoptGroups");
-      } else if (MAY_MAKE.matcher(method).matches() || givesABuilder(body, call)) {
+      } else if (MAY_MAKE.matcher(method).matches()
+          || givesAnEncoding(body, call)
+          || givesABuilder(body, call)
+          || isAFactory(call)) {
         after(body, step, "adopt");
       }
     }
+  }
+
+  private static boolean givesAnEncoding(Body body, MethodInsnNode call) {
+    return call.desc.endsWith(")[B")
+        && ENCODES.matcher(call.name).matches()
+        && Outline.of(call.owner, body.loader) == null;
+  }
+
+  /** As {@code ArrayListMultimap.create} and {@code ObjectMapper.createObjectNode} are. */
+  private static boolean isAFactory(MethodInsnNode call) {
+    return CREATES.matcher(call.name).matches() && Arguments.isAFramework(call.owner);
   }
 
   /** One of a library with no barriers, such as protobuf's. It is one place. */

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
-import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +13,6 @@ import org.objectweb.asm.tree.MethodInsnNode;
 /** A call that may leave woven code. Its effect depends on the class of its receiver. */
 final class Call extends Site {
   private static final int MAX_RECENT = 4;
-  private static final int SLOTS = 4;
-
-  /**
-   * For each site, its first two classes, each followed by its effect. It saves two cache misses.
-   */
-  private static volatile @Nullable Object[] usual = new Object[0];
 
   private final String owner;
   private final String name;
@@ -69,32 +61,8 @@ final class Call extends Site {
         call.desc.contains("Ljava/util/function/") || call.desc.contains("(Ljava/util/Comparator;");
   }
 
-  static @Nullable Effect effectAt(int site, Class<?> receiver) {
-    @Nullable Object[] known = usual;
-    int at = site * SLOTS;
-    if (at < known.length) {
-      at += known[at] == receiver ? 0 : 2;
-      if (known[at] == receiver) {
-        VarHandle.loadLoadFence();
-        return (Effect) known[at + 1];
-      }
-    }
-    return ((Call) numbered(site)).effectOn(site, receiver);
-  }
-
-  private static synchronized void remember(int site, Class<?> receiver, @Nullable Effect effect) {
-    int at = site * SLOTS;
-    @Nullable Object[] known = at < usual.length ? usual : Arrays.copyOf(usual, 2 * (at + SLOTS));
-    at += known[at] == null ? 0 : 2;
-    if (known[at] == null) {
-      known[at + 1] = effect;
-      VarHandle.storeStoreFence();
-      known[at] = receiver;
-    }
-    usual = known;
-  }
-
-  private @Nullable Effect effectOn(int site, Class<?> type) {
+  /** Null if the call needs no barrier. */
+  @Nullable Effect effectOn(Class<?> type) {
     int count = 0;
     for (Seen seen = recent; seen != null; seen = seen.next) {
       if (seen.type == type) {
@@ -102,14 +70,11 @@ final class Call extends Site {
       }
       count++;
     }
-    // A site lasts for good, so it must not hold a class that could be unloaded.
-    ClassLoader loader = type.getClassLoader();
-    if (count >= MAX_RECENT || (loader != null && loader != Call.class.getClassLoader())) {
+    if (count >= MAX_RECENT || !Backing.isNeverUnloaded(type)) {
       return others().get(type).orElse(null);
     }
     Effect effect = Effects.of(this, type);
     recent = new Seen(type, effect, recent);
-    remember(site, type, effect);
     return effect;
   }
 
@@ -150,6 +115,11 @@ final class Call extends Site {
 
   boolean isOfSuper() {
     return opcode == INVOKESPECIAL;
+  }
+
+  /** False if the type of its result shows that to be another object. */
+  boolean mayGiveItsReceiver() {
+    return descriptor.endsWith(";") && !descriptor.endsWith(")Ljava/lang/String;");
   }
 
   boolean hasArguments() {

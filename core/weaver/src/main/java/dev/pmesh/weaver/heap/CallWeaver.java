@@ -323,13 +323,11 @@ final class CallWeaver {
     if (family != null && (Effects.onlyReads(site) || Effects.onlyStores(site))) {
       return onACommonContainer(site, family);
     }
+    boolean asks = !isStatic() && !Effects.stores(site);
     InsnList code =
         Code.of(holder(), Code.op(DUP), Code.store(receiver), reference(0), reference(last));
     code.add(
-        Code.of(
-            Code.site(site),
-            Code.hook(Effects.onlyReads(site) ? "beforeARead" : "before"),
-            Code.store(effect)));
+        Code.of(Code.site(site), Code.hook(asks ? "beforeAsking" : "before"), Code.store(effect)));
     if (site.storesItsFunctionsResult() && !isGivenArithmetic()) {
       code.add(
           Code.of(
@@ -347,7 +345,7 @@ final class CallWeaver {
             Code.load(effect),
             Code.load(receiver),
             reference(0),
-            Code.hook("after")));
+            Code.hook(asks ? "afterAsking" : "afterStoring")));
     return code;
   }
 
@@ -366,33 +364,29 @@ final class CallWeaver {
   private InsnList onACommonContainer(Call site, String family) {
     int receiver = slots[types.length];
     int effect = receiver + 1;
-    int contents = effect + 1;
+    Type result = Type.getReturnType(call.desc);
     boolean reads = Effects.onlyReads(site);
-    InsnList after =
+    // A text or a buffer gives itself.
+    boolean tells =
+        reads || (site.isUsed() && !result.getInternalName().matches(".*(Builder|Buffer)"));
+    body.after(
+        step,
         Code.of(
-            Code.op(Code.isReference(Type.getReturnType(call.desc)) ? DUP : ACONST_NULL),
+            Code.op(Code.isReference(result) ? DUP : ACONST_NULL),
             Code.load(effect),
             Code.load(receiver),
-            reference(0));
-    if (reads || site.isUsed()) {
-      after.add(Code.of(Code.load(contents), Code.hook("afterReading")));
-    } else {
-      after.add(Code.hook("afterWriting"));
-    }
-    after.add(Code.forget(contents));
-    body.after(step, after);
+            reference(0),
+            Code.hook(tells ? "afterReading" : "afterStoring")));
     return Code.of(
         Code.op(DUP),
         Code.op(DUP),
         Code.store(receiver),
         Code.hook(family),
-        Code.op(DUP),
-        Code.store(contents),
         Code.load(receiver),
         reference(0),
         reference(types.length - 1),
         Code.site(site),
-        Code.hook(reads ? "beforeReading" : "beforeWriting"),
+        Code.hook(reads ? "beforeReading" : tells ? "beforeExchanging" : "beforeStoring"),
         Code.store(effect));
   }
 

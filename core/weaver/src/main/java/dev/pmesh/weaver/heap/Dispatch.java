@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,15 @@ final class Dispatch extends Hooks implements Memory {
   @Override
   public boolean hasRoomForMarks() {
     return NUMBER_BITS != 0;
+  }
+
+  @Override
+  public boolean markAsNew(Object holder) {
+    long mark = mayBeStamped(holder) || ordersByUse(holder) ? 0 : ThreadPermit.current().nextMark();
+    if (mark != 0) {
+      markIfUnmarked(holder, mark);
+    }
+    return mark != 0;
   }
 
   @Override
@@ -130,16 +140,10 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onAdopt(Object result, boolean withGroups) {
-    Object contents = Births.contentsOf(result);
-    if (contents != null && !mayBeStamped(contents)) {
-      long mark = ThreadPermit.current().nextMark();
-      if (mark != 0) {
-        markIfUnmarked(contents, mark);
-        if (withGroups && result instanceof Map<?, ?> groups) {
-          for (Object group : groups.values()) {
-            adopt(group);
-          }
-        }
+    Backing.of(result.getClass()).adopt(result);
+    if (withGroups && result instanceof Map<?, ?> groups && mark(groups) != 0) {
+      for (Object group : groups.values()) {
+        adopt(group);
       }
     }
   }
@@ -354,7 +358,8 @@ final class Dispatch extends Hooks implements Memory {
         && !Modifier.isFinal(field.getModifiers())
         && rawReference(holder, own.shadow) instanceof Shadow shadow
         && isOwn(shadow)
-        && shadow.liable == null) {
+        && (isLiable(shadow, own.byReflection.number)
+            || ThreadPermit.current().isLiable(own.byReflection))) {
       setNumber(holder, own.list, rawInt(holder, own.list) | 1 << field.getName().hashCode());
     } else {
       ReflectedFields.write(field, holder);
@@ -370,10 +375,44 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected @Nullable Object onNoRoute(Object receiver, int site) {
+    Class<?> type = receiver.getClass();
+    Effect effect = ((Call) Site.numbered(site)).effectOn(type);
+    if (Backing.isNeverUnloaded(type) && hasRoomForARoute(site)) {
+      Shortcut way = effect == null ? null : effect.shortcut();
+      List<Backing> chain = way == null ? null : way.backing().chainOf(receiver);
+      Pending whole = effect == null ? null : new Pending(effect, null);
+      if (way == null || chain == null) {
+        Stop none = new Stop(type, -1, null, new long[0], false, -1, false);
+        addRoute(site, none, Shortcut.NEVER, whole, null, false);
+      } else {
+        Stop first = stopsOf(chain);
+        Effect rest = way.rest();
+        boolean readsAgain = rest != null && way.onlyReads() && Backing.endTellsAll(chain);
+        Pending left =
+            rest == null || readsAgain ? null : new Pending(rest, way.onlyReads() ? first : null);
+        addRoute(site, first, way.start(), whole, left, readsAgain);
+      }
+    }
+    return effect;
+  }
+
+  private static Stop stopsOf(List<Backing> chain) {
+    Backing own = chain.get(0);
+    return new Stop(
+        own.type,
+        own.link,
+        chain.size() == 1 ? null : stopsOf(chain.subList(1, chain.size())),
+        own.arrays,
+        own.isStampedAsAWrapper(),
+        Scratch.sizeOf(own.type),
+        Map.class.isAssignableFrom(own.type));
+  }
+
+  @Override
   protected @Nullable Object onBefore(
-      Object receiver, @Nullable Object first, @Nullable Object last, int site) {
-    Effect effect = Call.effectAt(site, receiver.getClass());
-    return effect == null ? null : effect.before(receiver, first, last);
+      Object effect, Object receiver, @Nullable Object first, @Nullable Object last) {
+    return ((Effect) effect).before(receiver, first, last);
   }
 
   @Override

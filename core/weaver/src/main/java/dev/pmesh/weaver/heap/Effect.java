@@ -17,6 +17,11 @@ interface Effect {
     return function;
   }
 
+  /** Null if no header can tell that the effect is needless. */
+  default @Nullable Shortcut shortcut() {
+    return null;
+  }
+
   /** The call has returned. A primitive result is given as null. */
   default void after(Object receiver, @Nullable Object first, @Nullable Object result) {}
 }

@@ -72,6 +72,15 @@ final class Effects {
     }
   }
 
+  /** To poll an empty queue changes nothing, and no other thread may be filling these. */
+  private record Polling(Access access) implements Effect {
+    @Override
+    public @Nullable Effect before(Object queue, @Nullable Object first, @Nullable Object last) {
+      Effect effect = ((Queue<?>) queue).isEmpty() ? access.backing().reading : access;
+      return effect.before(queue, first, last);
+    }
+  }
+
   private Effects() {}
 
   /** Null if the call needs no barrier. */
@@ -145,9 +154,7 @@ final class Effects {
     if (write != Access.Write.NEVER || keyed || call.storesItsFunctionsResult()) {
       Access access = new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
       if (call.isNamed(POLLS) && (receiver == LinkedList.class || receiver == ArrayDeque.class)) {
-        // To poll an empty queue changes nothing, and no other thread may be filling these.
-        return (queue, first, last) ->
-            (((Queue<?>) queue).isEmpty() ? backing.reading : access).before(queue, first, last);
+        return new Polling(access);
       }
       if (RisingWrite.mayBe(access, receiver)) {
         return new RisingWrite(access, null, null);
@@ -175,6 +182,11 @@ final class Effects {
         && !call.storesItsFunctionsResult();
   }
 
+  /** Whether the call would write to one of the JDK's containers, whatever it returned. */
+  static boolean stores(Call call) {
+    return call.isNamed(STORES) && !call.isNamed(WRITES_ELSEWHERE);
+  }
+
   /** Whether the call would only store what it is given in one of the JDK's containers. */
   static boolean onlyStores(Call call) {
     return writeOf(call) == Access.Write.BEFORE
@@ -199,7 +211,7 @@ final class Effects {
   }
 
   private static Access.Write writeOf(Call call) {
-    if (call.isNamed(STORES) && !call.isNamed(WRITES_ELSEWHERE)) {
+    if (stores(call)) {
       return call.storesItsFunctionsResult() && !call.name().equals("merge")
           ? Access.Write.BY_CALLBACK
           : Access.Write.BEFORE;
@@ -211,6 +223,8 @@ final class Effects {
     if (!call.isUsed()) {
       return Access.Write.BEFORE;
     }
-    return call.hasArguments() ? Access.Write.IF_FLUENT : Access.Write.NEVER;
+    return call.hasArguments() && call.mayGiveItsReceiver()
+        ? Access.Write.IF_FLUENT
+        : Access.Write.NEVER;
   }
 }

@@ -93,6 +93,19 @@ public abstract class FastPaths extends Headers {
         || (hasRead(numberIn(header)) && !(permitAt(threadId()).hasACrowd && isOthers(header)));
   }
 
+  /** The commonest cases of {@link #isReadableByKey}, in the least code. */
+  @Inline
+  static boolean isOwnOrBlank(Object container) {
+    long header = MEMORY.getLong(container, 0);
+    int number = (int) (header >>> NUMBER_AT) & NUMBER_BITS;
+    if ((header & HASH_AND_LOCK_BITS) == UNLOCKED || number == BLANK) {
+      return true;
+    }
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return permit.reader == thread && number == permit.ownNumber && !permit.hasACrowd;
+  }
+
   private static boolean isOthers(long header) {
     Permit permit = permitAt(threadId());
     return numberIn(header) != BLANK && !isWithin(header, permit.stamped, permit.span);
@@ -139,15 +152,19 @@ public abstract class FastPaths extends Headers {
             || (permit.blank && (header & HASH_AND_LOCK_BITS) == UNLOCKED));
   }
 
-  /** Gives this thread's label to an object of its request's that has none. */
+  /**
+   * Gives this thread's label to an object of its request's that has none. It is the commonest case
+   * of {@link HeaderStamps#write}.
+   */
   @Inline
-  protected static boolean stampIfOwn(Object holder, long flags) {
+  protected static boolean stampIfOwn(Object holder, long flags, boolean hasKeys, int site) {
     long thread = threadId();
     Permit permit = permitAt(thread);
     long header = header(holder);
     return permit.writer == thread
-        && !permit.exempts
         && isWithin(header, permit.unstamped, permit.span)
+        && !(hasKeys && isWithin(header, permit.unstamped, permit.earlier))
+        && isLiable(permit.liable, site)
         && MEMORY.compareAndSetLong(
             holder, 0, header, (header - permit.unstamped + permit.stamped) | flags);
   }
@@ -155,9 +172,10 @@ public abstract class FastPaths extends Headers {
   /** False if the object has no cell, and no framework was shown it. */
   @Inline
   protected static boolean mayBeFollowed(Object container) {
-    long header = header(container);
+    long header = MEMORY.getLong(container, 0);
     return (header & HASH_AND_LOCK_BITS) != UNLOCKED
-        && (numberIn(header) < BLANK || (header & (SHOWN | SUMMARY)) != 0);
+        && (((int) (header >>> NUMBER_AT) & NUMBER_BITS) < BLANK
+            || (header & (SHOWN | SUMMARY)) != 0);
   }
 
   /** For any field of a woven object. */
@@ -178,7 +196,11 @@ public abstract class FastPaths extends Headers {
   /** For a shadow that {@link #isOwn}. */
   @Inline
   public static boolean isLiable(Shadow shadow, int site) {
-    boolean[] liable = shadow.liable;
+    return isLiable(shadow.liable, site);
+  }
+
+  @Inline
+  static boolean isLiable(boolean @Nullable [] liable, int site) {
     return liable == null || (site < liable.length && liable[site]);
   }
 
@@ -192,6 +214,12 @@ public abstract class FastPaths extends Headers {
   @Inline
   public static boolean isOwn(@Nullable Shadow shadow) {
     return shadow != null && shadow.writer == Thread.currentThread();
+  }
+
+  @Inline
+  static boolean hasAPermit() {
+    long thread = threadId();
+    return permitAt(thread).writer == thread;
   }
 
   @Inline

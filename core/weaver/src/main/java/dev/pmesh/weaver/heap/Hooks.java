@@ -25,12 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Hooks extends SlowPaths {
   private static final int NAME_WORDS = 64;
-  private static final Object WAS_PLAIN = new Object();
-
-  /**
-   * A call that needs nothing more, unless its receiver has a stamp by the time that it returns.
-   */
-  private static final Object WAS_OWN = new Object();
+  private static final int ANY_KIND = -1;
 
   private static final Permit NO_PERMIT = new Permit();
 
@@ -73,11 +68,13 @@ public abstract class Hooks extends SlowPaths {
     STAMPED_NAMES[(name >>> 6) % NAME_WORDS] |= 1L << name;
   }
 
+  @Inline
   protected static boolean isStamped(int name) {
     return (STAMPED_NAMES[(name >>> 6) % NAME_WORDS] & (1L << name)) != 0;
   }
 
   /** After a load. The stamp is read second, since a writer sets it first. */
+  @Inline
   public static void readField(Object holder, int name) {
     VarHandle.loadLoadFence();
     if (isStamped(name)) {
@@ -86,6 +83,7 @@ public abstract class Hooks extends SlowPaths {
   }
 
   /** Of a class with no shadow. Its stamp was set before any other code had the object. */
+  @Inline
   public static void readFinalField(Object holder, int name) {
     if (isStamped(name) && mayBeStamped(holder)) {
       readFieldSlowly(holder, name);
@@ -181,7 +179,7 @@ public abstract class Hooks extends SlowPaths {
   /** As {@link #born}, for what may wrap its contents, or may not be new after all. */
   @OutOfLine
   public static void adopt(@Nullable Object result) {
-    if (result != null && permit().marks) {
+    if (result != null && !mayBeStamped(result) && permit().marks) {
       slow.onAdopt(result, false);
     }
   }
@@ -189,7 +187,7 @@ public abstract class Hooks extends SlowPaths {
   /** The same for a map of groups, and for each of those. */
   @OutOfLine
   public static void adoptGroups(@Nullable Object result) {
-    if (result != null && permit().marks) {
+    if (result != null && !mayBeStamped(result) && permit().marks) {
       slow.onAdopt(result, true);
     }
   }
@@ -245,6 +243,7 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
+  @Inline
   public static void readNamedField(Object holder, int name) {
     if (isStamped(name)) {
       readFieldSlowly(holder, name);
@@ -336,7 +335,7 @@ public abstract class Hooks extends SlowPaths {
     if (on
         && array != null
         && !wasWritten(array, site)
-        && (isSealed(value) || !stampIfOwn(array, 0))) {
+        && (isSealed(value) || !stampIfOwn(array, 0, false, site))) {
       slow.onWriteArray(array, value, site);
     }
   }
@@ -348,16 +347,22 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
+  // The JDK's containers and frameworks have the next hooks in their own code, which all code
+  // inlines. So each tests one header and no more.
+
   /** One of the JDK's containers is read, maybe by code that is not woven. */
+  @Inline
   public static void readInJdk(@Nullable Object container) {
-    if (container != null && !isReadable(container)) {
+    if (container != null && mayBeStamped(container)) {
       readInJdkSlowly(container);
     }
   }
 
   @OutOfLine
   private static void readInJdkSlowly(Object container) {
-    slow.onReadInJdk(container);
+    if (!isReadable(container)) {
+      slow.onReadInJdk(container);
+    }
   }
 
   @OutOfLine
@@ -374,56 +379,76 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
+  @Inline
   public static void readKindInJdk(Object container, int kind) {
-    if ((kindsWithCells & kind) != 0) {
-      readInJdk(container);
-    }
-  }
-
-  public static void readKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if ((kindsWithCells & kind) != 0 && !isReadableByKey(map)) {
-      readKeySlowly(map, key);
+    if (mayBeStamped(container)) {
+      readKindSlowly(container, kind);
     }
   }
 
   @OutOfLine
-  private static void readKeySlowly(Object map, @Nullable Object key) {
-    slow.onReadKeyInJdk(map, key);
+  private static void readKindSlowly(Object container, int kind) {
+    if (!isReadable(container) && (kindsWithCells & kind) != 0 && mayHaveAHash(container)) {
+      slow.onReadInJdk(container);
+    }
+  }
+
+  @Inline
+  public static void readKeyInJdk(Object map, @Nullable Object key, int kind) {
+    if (mayBeStamped(map)) {
+      readKeySlowly(map, key, kind);
+    }
+  }
+
+  @OutOfLine
+  private static void readKeySlowly(Object map, @Nullable Object key, int kind) {
+    if (!isReadableByKey(map) && (kindsWithCells & kind) != 0) {
+      slow.onReadKeyInJdk(map, key);
+    }
   }
 
   /** A concurrent map is about to look for a key. Gives what {@link #leaveGet} needs. */
+  @Inline
   public static @Nullable Object enterGet(Object map, int kind) {
-    return (kindsWithCells & kind) != 0 && mayBeStamped(map) ? enterGetSlowly(map) : null;
+    return mayBeStamped(map) ? enterGetSlowly(map, kind) : null;
   }
 
   @OutOfLine
-  private static @Nullable Object enterGetSlowly(Object map) {
-    return slow.onEnterGet(map);
+  private static @Nullable Object enterGetSlowly(Object map, int kind) {
+    return (kindsWithCells & kind) != 0 ? slow.onEnterGet(map) : null;
   }
 
+  @Inline
   public static void leaveGet(Object map, @Nullable Object key, int kind, @Nullable Object round) {
-    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
-      leaveGetSlowly(map, key, round);
+    if (mayBeStamped(map)) {
+      leaveGetSlowly(map, key, kind, round);
     }
   }
 
   @OutOfLine
-  private static void leaveGetSlowly(Object map, @Nullable Object key, @Nullable Object round) {
-    slow.onLeaveGet(map, key, round);
+  private static void leaveGetSlowly(
+      Object map, @Nullable Object key, int kind, @Nullable Object round) {
+    if ((kindsWithCells & kind) != 0) {
+      slow.onLeaveGet(map, key, round);
+    }
   }
 
+  @Inline
   public static void addKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeFollowed(map)) {
-      addKeySlowly(map, key);
+    if (mayBeFollowed(map)) {
+      addKeySlowly(map, key, kind);
     }
   }
 
   @OutOfLine
-  private static void addKeySlowly(Object map, @Nullable Object key) {
-    slow.onAddKeyInJdk(map, key);
+  private static void addKeySlowly(Object map, @Nullable Object key, int kind) {
+    if ((kindsWithCells & kind) != 0) {
+      slow.onAddKeyInJdk(map, key);
+    }
   }
 
   /** A map's entry has no way back to its map, so it has a stamp of its own. */
+  @Inline
   public static void readEntryInJdk(Object entry, int name) {
     if (isStamped(name)) {
       readInJdk(entry);
@@ -469,9 +494,10 @@ public abstract class Hooks extends SlowPaths {
   }
 
   /** A framework stores into an array that it has found. */
+  @Inline
   public static void writeFound(@Nullable Object array) {
     if (array != null && mayBeFollowed(array)) {
-      writeSlowly(array);
+      writeSlowly(array, ANY_KIND);
     }
   }
 
@@ -495,37 +521,46 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
+  @Inline
   public static void takeInJdk(@Nullable Object item, Object container, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeFollowed(container) && item != null) {
-      takeSlowly(item, container);
+    if (mayBeFollowed(container)) {
+      takeSlowly(item, container, kind);
     }
   }
 
   @OutOfLine
-  private static void takeSlowly(Object item, Object container) {
-    slow.onTakeInJdk(item, container);
+  private static void takeSlowly(@Nullable Object item, Object container, int kind) {
+    if ((kindsWithCells & kind) != 0 && item != null && !isAValue(item)) {
+      slow.onTakeInJdk(item, container);
+    }
   }
 
+  @Inline
   public static void writeInJdk(Object container, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeFollowed(container)) {
-      writeSlowly(container);
+    if (mayBeFollowed(container)) {
+      writeSlowly(container, kind);
     }
   }
 
   @OutOfLine
-  private static void writeSlowly(Object container) {
-    slow.onWriteInJdk(container);
+  private static void writeSlowly(Object container, int kind) {
+    if ((kindsWithCells & kind) != 0 && mayHaveAHash(container)) {
+      slow.onWriteInJdk(container);
+    }
   }
 
+  @Inline
   public static void writeKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayBeFollowed(map)) {
-      writeKeySlowly(map, key);
+    if (mayBeFollowed(map)) {
+      writeKeySlowly(map, key, kind);
     }
   }
 
   @OutOfLine
-  private static void writeKeySlowly(Object map, @Nullable Object key) {
-    slow.onWriteKeyInJdk(map, key);
+  private static void writeKeySlowly(Object map, @Nullable Object key, int kind) {
+    if ((kindsWithCells & kind) != 0) {
+      slow.onWriteKeyInJdk(map, key);
+    }
   }
 
   /** Gives the handle to use in place of one that reads or writes a field. */
@@ -561,25 +596,78 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
-  /** Before a call that may leave woven code. Gives what {@link #after} needs. */
+  /**
+   * Before a call that may leave woven code. It gives what {@link #after} needs: nothing, a {@link
+   * Pending}, or the object whose header is to be read again.
+   */
   @OutOfLine
   public static @Nullable Object before(
       @Nullable Object receiver, @Nullable Object first, @Nullable Object last, int site) {
-    return on && receiver != null ? slow.onBefore(receiver, first, last, site) : null;
-  }
-
-  /** As {@link #before}, for a call that would not write to a container. */
-  @OutOfLine
-  public static @Nullable Object beforeARead(
-      @Nullable Object receiver, @Nullable Object first, @Nullable Object last, int site) {
-    if (receiver == null || isAValue(receiver)) {
+    if (receiver == null) {
       return null;
     }
-    return isPlain(receiver) ? WAS_PLAIN : before(receiver, first, last, site);
+    Route route = routeOf(receiver, site);
+    if (route == null) {
+      return beforeWithNoRoute(receiver, first, last, site);
+    }
+    Pending whole = route.whole;
+    if (whole == null) {
+      return null;
+    }
+    int start = route.start;
+    Object contents = start == Shortcut.NEVER ? null : receiver;
+    if ((start & Shortcut.STAMPED) != 0) {
+      contents = isSealed(last) ? null : stampAlong(route.first, receiver, site);
+    }
+    if ((start & Shortcut.READ) != 0 && contents != null) {
+      contents = readAlong(route.first, receiver);
+    }
+    if (contents == null) {
+      return beforeSlowly(whole, receiver, first, last);
+    }
+    return route.readsAgain ? contents : route.rest;
+  }
+
+  @OutOfLine
+  private static @Nullable Object beforeWithNoRoute(
+      Object receiver, @Nullable Object first, @Nullable Object last, int site) {
+    Object effect = on ? slow.onNoRoute(receiver, site) : null;
+    if (routeOf(receiver, site) != null) {
+      return before(receiver, first, last, site); // So a site's first call is like its others.
+    }
+    return effect == null ? null : beforeSlowly(new Pending(effect, null), receiver, first, last);
+  }
+
+  @OutOfLine
+  private static @Nullable Object beforeSlowly(
+      Pending whole, Object receiver, @Nullable Object first, @Nullable Object last) {
+    Object rest = slow.onBefore(whole.effect, receiver, first, last);
+    return rest == whole.effect ? whole : rest == null ? null : new Pending(rest, null);
+  }
+
+  /** As {@link #before}, for a call that may only read. */
+  @Inline
+  public static @Nullable Object beforeAsking(
+      @Nullable Object receiver, @Nullable Object first, @Nullable Object last, int site) {
+    if (receiver == null || isIgnored(receiver, site)) {
+      return null;
+    }
+    return isALeaf(receiver, site) && !mayBeStamped(receiver)
+        ? receiver
+        : before(receiver, first, last, site);
+  }
+
+  @Inline
+  public static void afterAsking(
+      @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
+    VarHandle.loadLoadFence();
+    if (call != null && (call != receiver || mayBeStamped(receiver))) {
+      after(result, call, receiver, first);
+    }
   }
 
   /**
-   * As {@link #beforeARead}, for a receiver that may be one of the commonest containers.
+   * As {@link #before}, for a read of what may be one of the commonest containers.
    *
    * @param contents the object whose header stands for it, if it is one
    */
@@ -590,47 +678,50 @@ public abstract class Hooks extends SlowPaths {
       @Nullable Object first,
       @Nullable Object last,
       int site) {
-    return contents != null && isReadableByKey(contents)
-        ? WAS_OWN
-        : beforeARead(receiver, first, last, site);
+    return contents != null && isOwnOrBlank(contents)
+        ? contents
+        : before(receiver, first, last, site);
   }
 
-  /** The same for a call that stores what it is given, and runs no function. */
+  /** The same for a call that stores what it is given, and whose result tells nothing. */
   @Inline
-  public static @Nullable Object beforeWriting(
+  public static @Nullable Object beforeStoring(
       @Nullable Object contents,
       @Nullable Object receiver,
       @Nullable Object first,
       @Nullable Object last,
       int site) {
-    return contents != null
-            && !isSealed(last)
-            && (isWritableByKey(contents) || stampANewList(contents))
-        ? WAS_OWN
+    return contents != null && !isSealed(last) && isWritableByKey(contents)
+        ? null
         : before(receiver, first, last, site);
   }
 
-  /** After one of those two, if the caller uses the result. */
+  /** The same for one whose result is read. */
+  @Inline
+  public static @Nullable Object beforeExchanging(
+      @Nullable Object contents,
+      @Nullable Object receiver,
+      @Nullable Object first,
+      @Nullable Object last,
+      int site) {
+    return contents != null && !isSealed(last) && isWritableByKey(contents)
+        ? contents
+        : before(receiver, first, last, site);
+  }
+
   @Inline
   public static void afterReading(
-      @Nullable Object result,
-      @Nullable Object call,
-      Object receiver,
-      @Nullable Object first,
-      @Nullable Object contents) {
+      @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
     VarHandle.loadLoadFence();
-    if (call != WAS_OWN) {
+    if (call != null && (call instanceof Pending || !isOwnOrBlank(call))) {
       after(result, call, receiver, first);
-    } else if (result != receiver && contents != null && !isReadableByKey(contents)) {
-      readArgument(receiver);
     }
   }
 
-  /** After a write whose result is dropped. */
   @Inline
-  public static void afterWriting(
+  public static void afterStoring(
       @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
-    if (call != WAS_OWN && call != null) {
+    if (call != null && (result != receiver || call instanceof Pending)) {
       after(result, call, receiver, first);
     }
   }
@@ -639,20 +730,28 @@ public abstract class Hooks extends SlowPaths {
   @OutOfLine
   public static @Nullable Object callback(
       @Nullable Object function, @Nullable Object call, Object receiver, @Nullable Object first) {
-    return call == null || function == null
-        ? function
-        : slow.onCallback(function, call, receiver, first);
+    return call instanceof Pending pending && function != null
+        ? slow.onCallback(function, pending.effect, receiver, first)
+        : function;
   }
 
   @OutOfLine
-  public static void after(
+  private static void after(
       @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
     VarHandle.loadLoadFence();
-    if (call == WAS_PLAIN) {
+    if (call instanceof Pending pending) {
+      if (pending.unlessReadable == null || readAlong(pending.unlessReadable, receiver) == null) {
+        afterSlowly(result, pending, receiver, first);
+      }
+    } else if (call != null && !isReadableByKey(call)) {
       readArgument(receiver);
-    } else if (call != null) {
-      slow.onAfter(result, call, receiver, first);
     }
+  }
+
+  @OutOfLine
+  private static void afterSlowly(
+      @Nullable Object result, Pending call, Object receiver, @Nullable Object first) {
+    slow.onAfter(result, call.effect, receiver, first);
   }
 
   /** A stream will fill what this supplier gives. */
@@ -682,6 +781,7 @@ public abstract class Hooks extends SlowPaths {
   }
 
   /** Ends what was entered, if anything was. Gives null, for the variable that held it. */
+  @Inline
   public static @Nullable Object leave(@Nullable Object entered) {
     if (entered != null) {
       ((Runnable) entered).run();
@@ -761,14 +861,14 @@ public abstract class Hooks extends SlowPaths {
   /** A constructor stores to its own object. */
   @Inline
   public static void writeNewField(Object holder, @Nullable Object value, int site) {
-    if (permit() == NO_PERMIT && on) {
+    if (!hasAPermit()) {
       writeNewFieldSlowly(holder, value, site);
     }
   }
 
   @OutOfLine
   private static void writeNewFieldSlowly(Object holder, @Nullable Object value, int site) {
-    if (on) {
+    if (permit() == NO_PERMIT && on) {
       slow.onWriteNewField(holder, value, site);
     }
   }

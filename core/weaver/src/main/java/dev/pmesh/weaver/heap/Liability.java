@@ -1,6 +1,8 @@
 package dev.pmesh.weaver.heap;
 
 import dev.pmesh.policy.Policy;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class Liability {
   private static volatile @Nullable Liability newest;
 
-  private final Object exemptions;
+  /** Each version of the policy has its own list, which is mostly equal to the last. */
+  private volatile List<String> exemptions;
+
   private final boolean[] sites;
 
-  private Liability(Object exemptions, boolean[] sites) {
+  private Liability(List<String> exemptions, boolean[] sites) {
     this.exemptions = exemptions;
     this.sites = sites;
   }
@@ -32,16 +36,26 @@ final class Liability {
     return sites;
   }
 
+  /** A table that lost its answers would have all compiled barriers take their slow path. */
+  @SuppressWarnings("ReferenceEquality") // It only saves the comparison of the names.
   private static boolean @Nullable [] withRoomFor(Policy policy, int site) {
-    var exemptions = policy.rules().heapExempt();
-    if (exemptions.names().isEmpty()) {
+    List<String> exemptions = policy.rules().heapExempt().names();
+    Liability known = newest;
+    if (known != null && known.exemptions == exemptions && site < known.sites.length) {
+      return known.sites;
+    }
+    if (exemptions.isEmpty()) {
       return null;
     }
-    Liability known = newest;
-    if (known == null || known.exemptions != exemptions || known.sites.length <= site) {
-      known = new Liability(exemptions, new boolean[2 * Math.max(site, Site.count()) + 1]);
-      newest = known;
+    int room = 2 * Math.max(site, Site.count()) + 1;
+    if (known == null || !known.exemptions.equals(exemptions)) {
+      known = new Liability(exemptions, new boolean[room]);
+    } else if (known.sites.length <= site) {
+      known = new Liability(exemptions, Arrays.copyOf(known.sites, room));
+    } else {
+      known.exemptions = exemptions;
     }
+    newest = known;
     return known.sites;
   }
 }

@@ -28,10 +28,14 @@ final class Linkage {
       List.of(
           "Shadow",
           "Permit",
+          "Stop",
+          "Pending",
+          "Route",
           "RawObjects",
           "Headers",
           "FastPaths",
           "PlainObjects",
+          "Routes",
           "SlowPaths",
           "Hooks");
 

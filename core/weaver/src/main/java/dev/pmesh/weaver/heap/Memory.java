@@ -24,6 +24,9 @@ interface Memory {
   /** Whether this JVM's headers have room for {@linkplain Headers marks}. */
   boolean hasRoomForMarks();
 
+  /** Marks an object that may be new as this request's. False if it is not, or can have none. */
+  boolean markAsNew(Object holder);
+
   /** Zero if it has none. */
   long mark(Object holder);
 

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -26,6 +27,7 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.BasicInterpreter;
@@ -39,6 +41,11 @@ import org.objectweb.asm.tree.analysis.Interpreter;
  */
 final class Origins extends BasicInterpreter {
   private static final BasicValue SELF = new BasicValue(Type.getType(Origins.class));
+
+  private static final Pattern WALKS = Pattern.compile("iterator|stream|keySet|values|entrySet");
+  private static final Pattern GIVES_A_VIEW =
+      Pattern.compile(
+          "\\(\\)Ljava/util/(Set|Collection);|.*\\)Ljava/util/[\\w/$]*(Stream|[iI]terator)[\\w$]*;");
 
   private final IdentityHashMap<Object, Origin> made = new IdentityHashMap<>();
   private final List<BasicValue> escaped = new ArrayList<>();
@@ -323,6 +330,9 @@ final class Origins extends BasicInterpreter {
     if (first > 0 && givesItsOwnContents(call)) {
       return values.get(0);
     }
+    if (first > 0 && isWalked(call, values.get(0))) {
+      return GIVES_A_VIEW.matcher(call.desc).matches() ? values.get(0) : result;
+    }
     if (first > 0 && mayShareItsReceiver(call, values.get(0))) {
       escape(values.get(0));
     }
@@ -334,6 +344,16 @@ final class Origins extends BasicInterpreter {
     return isABuffer(call.owner)
         ? call.desc.endsWith("Buffer;") || call.name.equals("array")
         : call.owner.equals("java/lang/StringBuilder") && call.desc.endsWith("StringBuilder;");
+  }
+
+  /** A new collection of the JDK's and its views, iterators and streams count as one object. */
+  private boolean isWalked(MethodInsnNode call, BasicValue receiver) {
+    return sourceOf(receiver) instanceof TypeInsnNode made
+        && Births.isAContainer(made.desc)
+        && made.getOpcode() == NEW
+        && (call.owner.startsWith("java/util/stream/")
+            || (call.owner.startsWith("java/util/") && WALKS.matcher(call.name).matches()))
+        && follows(receiver);
   }
 
   private boolean mayShareItsReceiver(MethodInsnNode call, BasicValue receiver) {

@@ -29,6 +29,12 @@ public class Permit {
 
   public long next;
 
+  /**
+   * How far its request's marks reached when it came to this label. An earlier map may have been
+   * shared under a lower one, and so needs a stamp for each key.
+   */
+  public long earlier;
+
   /** By the low bits of a site: the last array whose cell it stamped there, and that site. */
   public final @Nullable Object[] written = new Object[WRITTEN];
 
@@ -37,8 +43,8 @@ public class Permit {
   /** Whether it gives marks. */
   public boolean marks;
 
-  /** Whether its policy exempts any site. */
-  public boolean exempts;
+  /** As {@link Shadow#liable}. */
+  public boolean @Nullable [] liable;
 
   /** The thread's id while the rest holds. They are what it has read, and need not read again. */
   public long reader = NOBODY;

@@ -25,7 +25,6 @@ public abstract class PlainObjects extends FastPaths {
   private static final long ITS_LIST = rawOffset(LIST_ITERATOR, "this$0");
   private static final Class<?> HEAP_BUFFER = ByteBuffer.allocate(0).getClass();
   static final long ITS_ARRAY = rawOffset(ByteBuffer.class, "hb");
-  private static final long LIST_SIZE = rawOffset(ArrayList.class, "size");
   private static final long ITS_MAP = rawOffset(HashSet.class, "map");
 
   protected PlainObjects() {}
@@ -84,13 +83,6 @@ public abstract class PlainObjects extends FastPaths {
         || value instanceof Boolean;
   }
 
-  /** The commonest case of {@link HeaderStamps#write}: the first write to a request's own list. */
-  @OutOfLine
-  protected static boolean stampANewList(Object contents) {
-    return contents.getClass() == ArrayList.class
-        && stampIfOwn(contents, MEMORY.getInt(contents, LIST_SIZE) == 0 ? BEGAN_EMPTY : 0);
-  }
-
   /** Call it before any code is woven. */
   protected static void knowAsPlain(Class<?> type, long link) {
     int slot = slotOf(type);
@@ -108,8 +100,9 @@ public abstract class PlainObjects extends FastPaths {
   }
 
   /** Whether to look a key up moves it to the end. */
+  @Inline
   protected static boolean ordersByUse(Object holder) {
-    return holder instanceof LinkedHashMap && rawBoolean(holder, ACCESS_ORDER);
+    return holder instanceof LinkedHashMap && MEMORY.getBoolean(holder, ACCESS_ORDER);
   }
 
   /** False also if it cannot tell, or if a read changes the container. */

@@ -82,10 +82,6 @@ abstract class RawObjects {
     return MEMORY.getReference(holder, offset);
   }
 
-  protected static boolean rawBoolean(Object holder, long offset) {
-    return MEMORY.getBoolean(holder, offset);
-  }
-
   protected static void rawPutInt(Object holder, long offset, int value) {
     MEMORY.putInt(holder, offset, value);
   }

@@ -14,8 +14,7 @@ import org.objectweb.asm.Type;
 
 /** Barriers for fields that are reached by reflection or a handle, as mappers reach them. */
 final class ReflectedFields {
-  private static final Site.Position REFLECTION =
-      new Site.Position("java/lang/reflect/Field", "set", 0);
+  static final Site.Position REFLECTION = new Site.Position("java/lang/reflect/Field", "set", 0);
 
   private static final Sites SITES = new Sites();
 

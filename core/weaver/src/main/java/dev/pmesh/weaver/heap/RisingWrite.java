@@ -39,10 +39,20 @@ record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) i
     return new RisingWrite(write, left, Actor.labelOfWrites());
   }
 
+  /** With no label of the start to compare, the rest stamps again whatever the label is. */
+  @Override
+  public @Nullable Shortcut shortcut() {
+    Shortcut plain = write.shortcut();
+    return plain == null
+        ? null
+        : new Shortcut(
+            plain.start(), plain.backing(), new RisingWrite(write, plain.rest(), null), false);
+  }
+
   @Override
   @SuppressWarnings("ReferenceEquality") // A label that has not risen is the same object.
   public void after(Object receiver, @Nullable Object first, @Nullable Object result) {
-    if (Actor.labelOfWrites() != label) {
+    if (!Memory.LINKED.needsNoWrite(receiver) && Actor.labelOfWrites() != label) {
       write.backing().write(receiver, write.call());
     }
     if (rest != null) {

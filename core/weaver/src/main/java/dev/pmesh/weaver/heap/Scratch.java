@@ -33,6 +33,11 @@ final class Scratch {
     return type == ArrayDeque.class || SIZES.containsKey(type);
   }
 
+  /** The field that counts its contents, or less than zero. */
+  static long sizeOf(Class<?> type) {
+    return SIZES.getOrDefault(type, -1L);
+  }
+
   /** Before a labelled write. */
   static void noteIfEmpty(Object holder, Site site) {
     if (!HeaderStamps.isOwn(holder, site) && isEmpty(holder) && Stamps.ofAll(holder) == null) {

@@ -62,6 +62,9 @@ final class Shadows {
     final long list;
     final List<Site> fields;
 
+    /** It is exempt if a write to any of them by reflection is. */
+    final Site byReflection;
+
     /**
      * Code may name an inherited field by a class that is not exempt, so no exemption frees one.
      */
@@ -70,6 +73,8 @@ final class Shadows {
       Site.Position maker = new Site.Position("the request that made its object", "", 0);
       String exemptBy = isOfTheObject ? own.name() : "";
       this.type = type;
+      this.byReflection = new Site(ReflectedFields.REFLECTION, "a field", own.name());
+      Site.register(byReflection);
       this.shadow = offsetIn(type);
       this.list = Memory.LINKED.offset(type, ShadowWeaver.LIST);
       this.fields =

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link Hooks} leaves to {@link Dispatch}. It is copied with the first. */
-abstract class SlowPaths extends PlainObjects {
+abstract class SlowPaths extends Routes {
   protected static final long NOT_WOVEN = Long.MIN_VALUE;
 
   protected abstract void onReadField(Object holder, int name);
@@ -64,8 +64,11 @@ abstract class SlowPaths extends PlainObjects {
 
   protected abstract void onWriteReflected(Field field, @Nullable Object holder);
 
+  /** Gives the call's effect, and makes it a {@link Route} if it can. */
+  protected abstract @Nullable Object onNoRoute(Object receiver, int site);
+
   protected abstract @Nullable Object onBefore(
-      Object receiver, @Nullable Object first, @Nullable Object last, int site);
+      Object effect, Object receiver, @Nullable Object first, @Nullable Object last);
 
   protected abstract Object onCallback(
       Object function, Object call, Object receiver, @Nullable Object first);

@@ -42,7 +42,6 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
   private @Nullable Zone zone;
   private @Nullable Label label;
   private long request;
-  private boolean @Nullable [] liable;
   private int number;
 
   /** The join of what it has read since {@link #reader} was set. */
@@ -58,12 +57,6 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
 
   /** The one that {@link #stamped} and {@link #span} are of. */
   private @Nullable HashRange range;
-
-  /**
-   * How many hash codes its request had set aside when it came to this label. An earlier map may
-   * have been shared under a lower one, and so needs a stamp for each key.
-   */
-  private int labelBegan;
 
   private ThreadPermit() {}
 
@@ -111,7 +104,6 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
       label = held;
       beginAnew(now);
     }
-    exempts = liable != null;
     if (birth != null) {
       birth.liable = liable;
     }
@@ -135,7 +127,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     birth = now == null ? null : new Shadow(new Shadows.Content(null, own), label == null, true);
     carried = null;
     range = now == null ? null : HashRange.find(now);
-    labelBegan = range == null ? 0 : range.reserved();
+    earlier = range == null ? 0 : (long) range.reserved() << Dispatch.hashAt();
     number = 0;
     next = span = 0;
   }
@@ -351,8 +343,12 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
   @Override
   public boolean isLiable(Site site) {
     Zone own = zone;
-    if (liable == null || own == null) {
-      return liable == null;
+    boolean[] known = liable;
+    if (known == null || own == null) {
+      return known == null;
+    }
+    if (site.number >= 0 && site.number < known.length && known[site.number]) {
+      return true;
     }
     Policy policy = own.gate().lastPolicy();
     liable = Liability.learn(policy, site);
@@ -367,7 +363,10 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
         known == null
             ? -1
             : known.offsetOf(Memory.LINKED.hashOf(mark), HeaderStamps.numberOf(mark));
-    if (known == null || offset < 0 || !use(known) || (hasKeys && offset < labelBegan)) {
+    if (known == null
+        || offset < 0
+        || !use(known)
+        || (hasKeys && offset < earlier >> Dispatch.hashAt())) {
       return false;
     }
     // Another thread of the request may have made it.
@@ -386,8 +385,8 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
   private boolean use(HashRange now) {
     if (now != range) {
       range = now;
-      labelBegan = number = 0;
-      next = span = 0;
+      number = 0;
+      earlier = next = span = 0;
     }
     if (number == 0) {
       number = label == null ? Headers.BLANK : LabelNumbers.of(label, now.generation);

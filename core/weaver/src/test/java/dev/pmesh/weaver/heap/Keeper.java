@@ -51,6 +51,22 @@ final class Keeper {
     finish(start(step));
   }
 
+  /** It equals nothing, and has another thread take the step whenever it is compared. */
+  @SuppressWarnings({"EqualsHashCode", "EqualsBrokenForNull"})
+  Object probe(Step meanwhile) {
+    return new Object() {
+      @Override
+      public boolean equals(Object other) {
+        try {
+          elsewhere(meanwhile);
+          return false;
+        } catch (Exception e) {
+          throw new AssertionError(e);
+        }
+      }
+    };
+  }
+
   /** This thread's own scope stays as it is. */
   void raiseElsewhere(Zone zone, Label label) throws InterruptedException {
     Thread thread = new Thread(() -> zone.join(label, "another thread"));
