@@ -9,19 +9,35 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Reads {@code classes.txt}, the one list of the classes that the agent knows. */
-final class ClassList {
-  private static final List<String> WORDS =
-      words(Resources.getResource(ClassList.class, "classes.txt"));
+/** Reads {@code classes.txt} and each library's {@code facts.txt}: all that the agent knows. */
+public final class ClassList {
+  private static final String LIBRARIES = "/dev/pmesh/weaver/libraries/";
+  private static final List<List<String>> FILES =
+      Stream.concat(
+              Stream.of("classes.txt"),
+              words(LIBRARIES + "index.txt").stream().map(name -> LIBRARIES + name + "/facts.txt"))
+          .map(ClassList::words)
+          .toList();
 
   private ClassList() {}
 
-  static ImmutableList<String> section(Enum<?> name) {
-    return WORDS.subList(WORDS.indexOf("[" + name + "]"), WORDS.size()).stream()
-        .skip(1)
-        .takeWhile(word -> !word.startsWith("["))
+  /** The entries of a section, from all files. */
+  public static ImmutableList<String> section(Enum<?> name) {
+    String heading = "[" + name + "]";
+    return FILES.stream()
+        .flatMap(
+            words ->
+                words.stream()
+                    .dropWhile(word -> !word.equals(heading))
+                    .skip(1)
+                    .takeWhile(word -> !word.startsWith("[")))
         .collect(ImmutableList.toImmutableList());
+  }
+
+  private static List<String> words(String resource) {
+    return words(Resources.getResource(ClassList.class, resource));
   }
 
   static List<String> words(URL list) {

@@ -14,6 +14,9 @@ public enum Family {
   /** Their caches that are known to keep no reply in memory. */
   CACHE_NO_REPLY,
 
+  /** Libraries' classes that keep only facts of their own, as if the policy exempted them. */
+  KEEP_NO_DATA,
+
   /** The mesh's libraries. */
   MESH,
 

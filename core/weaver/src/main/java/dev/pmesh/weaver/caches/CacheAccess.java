@@ -35,7 +35,7 @@ public final class CacheAccess {
   public static void read(Object cache, @Nullable Object key, @Nullable Object value) {
     Label label = lacking(cache, key, value);
     if (label != null) {
-      require(label);
+      require(label, Ledger.originOf(cache));
     }
   }
 
@@ -57,7 +57,7 @@ public final class CacheAccess {
     if (ledger != null && !ledger.isSweeping()) {
       Label label = ledger.browse();
       if (!Custody.covers(label)) {
-        require(label);
+        require(label, Ledger.originOf(cache));
       }
     }
   }
@@ -129,7 +129,11 @@ public final class CacheAccess {
   }
 
   public static void require(Label label) {
-    if (!Custody.gain(label, Ledger.ORIGIN)) {
+    require(label, Ledger.ORIGIN);
+  }
+
+  private static void require(Label label, String origin) {
+    if (!Custody.gain(label, origin)) {
       throw new RefusedException(
           RefusedException.Reason.NO_ZONE, "it read a cache's entry that has a label");
     }

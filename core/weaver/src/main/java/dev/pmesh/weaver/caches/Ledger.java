@@ -34,6 +34,10 @@ public final class Ledger {
   private static final int SLACK = 1024;
   private static final int MAX_BROWSERS = 256;
   private static final Pattern CACHE = Pattern.compile("\\.(caffeine|common)\\.cache\\.");
+  private static final Pattern BETWEEN =
+      Pattern.compile(
+          "javax?\\.|jdk\\.|com\\.google\\.common\\.|com\\.github\\.benmanes\\.|org\\.springframework\\.(cache|aop)\\."
+              + "|dev\\.pmesh\\.(enforcer|weaver\\.[a-z]+)\\.");
   private static final Ledger OF_PLUMBING = new Ledger();
   private static final Interner<Label> LABELS = Interners.newWeakInterner();
   private static final ConcurrentMap<Object, Ledger> LEDGERS = new MapMaker().weakKeys().makeMap();
@@ -48,6 +52,7 @@ public final class Ledger {
   private final AtomicReference<@Nullable Thread> sweeper = new AtomicReference<>();
   private volatile Label whole = Label.PUBLIC;
   private volatile Custody writer = Custody.NONE;
+  private volatile String origin = ORIGIN;
   private volatile int sweepAt = SLACK;
   private boolean byIdentity;
 
@@ -149,8 +154,32 @@ public final class Ledger {
 
   private synchronized void raise(Label label) {
     Label raised = whole.join(label);
-    browsers.removeIf(browser -> !browser.raiseIfLive(raised, ORIGIN));
+    if (origin.equals(ORIGIN)) {
+      origin = nameAfterWriter();
+    }
+    browsers.removeIf(browser -> !browser.raiseIfLive(raised, origin));
     whole = raised;
+  }
+
+  /** A cache has no name, so it is known by the code that first stores labelled data in it. */
+  private static String nameAfterWriter() {
+    return Callers.walk(
+            frames ->
+                frames
+                    .filter(frame -> !BETWEEN.matcher(frame.getClassName()).lookingAt())
+                    .findFirst())
+        .map(
+            frame ->
+                "%s, first labelled by %s.%s:%d"
+                    .formatted(
+                        ORIGIN, frame.getClassName(), frame.getMethodName(), frame.getLineNumber()))
+        .orElse(ORIGIN);
+  }
+
+  /** For the trail of a zone that reads an entry. */
+  static String originOf(Object cache) {
+    Ledger ledger = find(cache);
+    return ledger == null ? ORIGIN : ledger.origin;
   }
 
   /** The label of an entry. Without a value, that of all values under the key. */

@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.heap;
 
 import dev.pmesh.policy.Policy;
+import dev.pmesh.weaver.authors.Family;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -26,6 +27,7 @@ class Site {
   private final String placeClass;
   private @Nullable String origin;
   private volatile @Nullable Site ofOrder;
+  private @Nullable Boolean keepsNoData;
   // The last list of exemptions that had the site, and the last that did not.
   private @Nullable Object exemptBy;
   private @Nullable Object notExemptBy;
@@ -116,7 +118,17 @@ class Site {
 
   final boolean isExemptUnder(Policy policy) {
     var list = policy.rules().heapExempt();
-    return !list.names().isEmpty() && list != notExemptBy && (list == exemptBy || lookUp(policy));
+    return keepsNoData()
+        || (!list.names().isEmpty() && list != notExemptBy && (list == exemptBy || lookUp(policy)));
+  }
+
+  private boolean keepsNoData() {
+    Boolean known = keepsNoData;
+    if (known == null) {
+      known = Family.KEEP_NO_DATA.has(position.className.replace('/', '.'));
+      keepsNoData = known;
+    }
+    return known;
   }
 
   private boolean lookUp(Policy policy) {

@@ -122,7 +122,7 @@ final class Transformer implements ClassFileTransformer {
     ClassFileLocator files =
         new ClassFileLocator.Compound(
             ClassFileLocator.Simple.of(name, bytes), ClassFileLocator.ForClassLoader.of(loader));
-    TypePool pool = TypePool.Default.WithLazyResolution.of(files);
+    TypePool pool = TolerantTypes.of(files);
     TypeDescription type = pool.describe(name).resolve();
     DynamicType.Builder<?> builder = byteBuddy.decorate(type, files);
     if (OldClassFiles.include(bytes)) {

@@ -1,0 +1,80 @@
+package dev.pmesh.weaver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pmesh.enforcer.Zone;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.commons.dbcp2.BasicDataSource;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.pool2.BasePooledObjectFactory;
+import org.apache.commons.pool2.ObjectPool;
+import org.apache.commons.pool2.PooledObject;
+import org.apache.commons.pool2.impl.DefaultPooledObject;
+import org.apache.commons.pool2.impl.GenericObjectPool;
+import org.junit.jupiter.api.Test;
+
+/** A library's own state spreads no label, and the data that passes through it keeps its own. */
+class LibraryFactsTest extends MeshFixture {
+  private static final class Builders extends BasePooledObjectFactory<StringBuilder> {
+    @Override
+    public StringBuilder create() {
+      return new StringBuilder();
+    }
+
+    @Override
+    public PooledObject<StringBuilder> wrap(StringBuilder made) {
+      return new DefaultPooledObject<>(made);
+    }
+  }
+
+  @Test
+  void aPooledObjectKeepsWhatWasStoredInIt() throws Exception {
+    try (ObjectPool<StringBuilder> pool = new GenericObjectPool<>(new Builders())) {
+      pool.addObject();
+      request(() -> pool.returnObject(pool.borrowObject().append(readReligion())));
+      assertRaises(() -> assertThat(pool.borrowObject().toString()).isEqualTo("a faith"));
+    }
+  }
+
+  @Test
+  void aPoolOfConnectionsSpreadsNoLabel() throws Exception {
+    try (var pool = new BasicDataSource()) {
+      pool.setUrl("jdbc:h2:mem:pooled");
+      pool.getConnection().close();
+      request(
+          () -> {
+            readReligion();
+            pool.getConnection().close();
+          });
+      assertDoesNotRaise(() -> pool.getConnection().close());
+    }
+  }
+
+  @Test
+  void aTaskThatALibraryWrapsHasItsZone() throws Exception {
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    request(
+        () -> {
+          var seen = new CompletableFuture<String>();
+          pool.submit(Failable.asRunnable(() -> seen.complete(Zone.current().id()))).get();
+          assertThat(seen.get()).isEqualTo(Zone.current().id());
+        });
+    pool.shutdown();
+  }
+
+  @Test
+  void theTrailNamesWhoLabelledACache() throws Exception {
+    Cache<String, String> cache = Caffeine.newBuilder().build();
+    request(() -> cache.put("ann", readReligion()));
+    assertRaises(
+        () -> {
+          cache.getIfPresent("ann");
+          assertThat(Zone.current().trail().toString())
+              .contains("a cache, first labelled by " + LibraryFactsTest.class.getName());
+        });
+  }
+}
