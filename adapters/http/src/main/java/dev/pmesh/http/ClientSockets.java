@@ -38,6 +38,11 @@ public final class ClientSockets implements Weaving {
     }
   }
 
+  /** Whether this client of the JDK's internals is behind a {@link MeshHttpClient}. */
+  public static boolean isGuarded(Object client) {
+    return OUTLETS.containsKey(client);
+  }
+
   /** Ends {@link #connectingWithin}. */
   interface Limit extends AutoCloseable {
     @Override

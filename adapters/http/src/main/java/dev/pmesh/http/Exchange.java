@@ -31,11 +31,12 @@ final class Exchange<T> {
   }
 
   /** With {@code mayBlock}, the work stays on this thread where it can, which saves a hand-off. */
-  CompletableFuture<HttpResponse<T>> run(HttpRequest request, boolean mayBlock) {
+  CompletableFuture<HttpResponse<T>> run(HttpRequest given, boolean mayBlock) {
+    HttpRequest request = client.secured(given);
     String origin = Route.origin(request.uri());
     Route route;
     try {
-      route = client.route(origin, zone);
+      route = client.route(request.uri(), zone);
       if (route == null) {
         return Leg.failure(client.boundary().rejectUnknown(zone, origin));
       }

@@ -32,10 +32,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -51,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class MeshHttpClient extends HttpClient {
   private final Boundary boundary;
   private final Map<String, Route> routes;
+  private final Function<URI, @Nullable Route> discovered;
   private final Supplier<Route> undeclared;
   private final Redirect redirects;
   private final @Nullable Duration connectTimeout;
@@ -62,12 +65,14 @@ public final class MeshHttpClient extends HttpClient {
   private MeshHttpClient(
       Boundary boundary,
       Map<String, Route> routes,
+      Function<URI, @Nullable Route> discovered,
       Supplier<Route> undeclared,
       Redirect redirects,
       @Nullable Duration connectTimeout,
       Consumer<URI> filter) {
     this.boundary = boundary;
     this.routes = routes;
+    this.discovered = discovered;
     this.undeclared = undeclared;
     this.redirects = redirects;
     this.connectTimeout = connectTimeout;
@@ -81,7 +86,8 @@ public final class MeshHttpClient extends HttpClient {
 
   /** A client with this one's threads and connections, and another policy for redirects. */
   public MeshHttpClient withRedirects(Redirect policy) {
-    return new MeshHttpClient(boundary, routes, undeclared, policy, connectTimeout, filter);
+    return new MeshHttpClient(
+        boundary, routes, discovered, undeclared, policy, connectTimeout, filter);
   }
 
   /** A client with this one's threads and connections, and another connect timeout. */
@@ -90,7 +96,7 @@ public final class MeshHttpClient extends HttpClient {
         timeout.compareTo(Duration.ZERO) > 0,
         "a connect timeout must be positive, not %s",
         timeout);
-    return new MeshHttpClient(boundary, routes, undeclared, redirects, timeout, filter);
+    return new MeshHttpClient(boundary, routes, discovered, undeclared, redirects, timeout, filter);
   }
 
   /**
@@ -99,7 +105,7 @@ public final class MeshHttpClient extends HttpClient {
    */
   public MeshHttpClient withFilter(Consumer<URI> more) {
     return new MeshHttpClient(
-        boundary, routes, undeclared, redirects, connectTimeout, filter.andThen(more));
+        boundary, routes, discovered, undeclared, redirects, connectTimeout, filter.andThen(more));
   }
 
   @Override
@@ -156,17 +162,42 @@ public final class MeshHttpClient extends HttpClient {
     return connectTimeout;
   }
 
-  Boundary boundary() {
+  /** That of the service which it calls for. */
+  public Boundary boundary() {
     return boundary;
   }
 
+  /** The peer at a URL, or null if its origin is neither declared nor discovered. */
+  public @Nullable Link peerAt(URI uri) {
+    Route route = uri.getScheme() == null || uri.getHost() == null ? null : known(uri);
+    return route == null ? null : route.peer();
+  }
+
+  private @Nullable Route known(URI uri) {
+    Route declared = routes.get(Route.origin(uri));
+    return declared != null ? declared : discovered.apply(uri);
+  }
+
+  /** A registry lists an instance as it was before it was guarded, which may be under http. */
+  HttpRequest secured(HttpRequest request) {
+    URI uri = request.uri();
+    if (!"http".equalsIgnoreCase(uri.getScheme())
+        || routes.containsKey(Route.origin(uri))
+        || discovered.apply(uri) == null) {
+      return request;
+    }
+    String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
+    URI secure = URI.create("https://" + Route.authority(uri) + uri.getRawPath() + query);
+    return HttpRequest.newBuilder(request, (name, value) -> true).uri(secure).build();
+  }
+
   /** A service that only observes reaches any origin, as an unlisted exit. */
-  @Nullable Route route(String origin, Zone zone) {
-    Route declared = routes.get(origin);
+  @Nullable Route route(URI uri, Zone zone) {
+    Route declared = known(uri);
     if (declared != null) {
       return declared;
     }
-    String exit = "net:" + URI.create(origin).getAuthority();
+    String exit = "net:" + Route.authority(uri);
     String why = "the HTTP client does not declare this origin: use outside(...) or pmesh.outside";
     Link peer = boundary.observedLink(zone, exit, why);
     if (peer == null) {
@@ -225,6 +256,8 @@ public final class MeshHttpClient extends HttpClient {
   public static final class Routes {
     private final Enforcer enforcer;
     private final Map<String, Supplier<Route>> routes = new LinkedHashMap<>();
+    private final Map<String, Supplier<Route>> byService = new ConcurrentHashMap<>();
+    private @Nullable Function<String, @Nullable String> registry;
     private Consumer<HttpClient.Builder> settings = builder -> {};
     private Redirect redirects = Redirect.NEVER;
     private boolean hasOwnTls;
@@ -249,11 +282,32 @@ public final class MeshHttpClient extends HttpClient {
       goesOutside = true;
       Supplier<Route> shared = route(enforcer.boundary().plainLink(sink), builder -> {});
       for (URI origin : origins) {
-        String authority = URI.create(Route.origin(origin)).getAuthority();
+        String authority = Route.authority(origin);
         Link peer = enforcer.boundary().plainLink(sink, authority);
         add(origin, () -> new Route(peer, shared.get().client(), shared.get().outlet()));
       }
       return this;
+    }
+
+    /**
+     * Instances that come and go. The registry's word is only a claim: the address must show that
+     * service's certificate, also if the URL says {@code http}. A declared origin comes first.
+     *
+     * @param registry gives the service at a {@code HOST:PORT} or null, from memory. It is asked
+     *     for each request, whose host may be data.
+     */
+    public Routes discover(Function<String, @Nullable String> registry) {
+      this.registry = registry;
+      return this;
+    }
+
+    private @Nullable Route discovered(URI uri) {
+      String service = registry == null ? null : registry.apply(Route.authority(uri));
+      return service == null
+          ? null
+          : byService
+              .computeIfAbsent(service, name -> inMesh(new Identity(Role.SERVICE, name)))
+              .get();
     }
 
     /** Follows up to five redirects. Each is checked against its own destination first. */
@@ -270,13 +324,15 @@ public final class MeshHttpClient extends HttpClient {
 
     public MeshHttpClient build() {
       goesOutside |= enforcer.boundary().observes();
-      Preconditions.checkState(goesOutside || !routes.isEmpty(), "the client has no destination");
+      Preconditions.checkState(
+          goesOutside || registry != null || !routes.isEmpty(), "the client has no destination");
       Map<String, Route> built = Map.copyOf(Maps.transformValues(routes, Supplier::get));
       Preconditions.checkArgument(
           goesOutside || !hasOwnTls,
           "an sslContext or SSL bundle is used only for servers outside the mesh, and this client has none: remove it, as the mesh's peers get the service's certificate");
       Supplier<Route> undeclared = route(enforcer.boundary().plainLink(""), builder -> {});
-      return new MeshHttpClient(enforcer.boundary(), built, undeclared, redirects, null, uri -> {});
+      return new MeshHttpClient(
+          enforcer.boundary(), built, this::discovered, undeclared, redirects, null, uri -> {});
     }
 
     /** Notes the settings that an inner client cannot be left with. A builder has no getters. */
@@ -302,10 +358,17 @@ public final class MeshHttpClient extends HttpClient {
         Preconditions.checkArgument(
             Route.origin(origin).startsWith("https:"), "%s needs https, not %s", peer, origin);
       }
-      return add(
+      Supplier<Route> route = inMesh(peer);
+      for (URI origin : origins) {
+        add(origin, route);
+      }
+      return this;
+    }
+
+    private Supplier<Route> inMesh(Identity peer) {
+      return route(
           requireNonNull(enforcer.boundary().link(peer)),
-          builder -> builder.sslContext(enforcer.credentials().sslContext(peer::equals)),
-          origins);
+          builder -> builder.sslContext(enforcer.credentials().sslContext(peer::equals)));
     }
 
     private Supplier<Route> route(Link peer, Consumer<HttpClient.Builder> tls) {
@@ -324,14 +387,6 @@ public final class MeshHttpClient extends HttpClient {
                     + " the value in a Sealed between requests");
             return new Route(peer, client, outlet);
           });
-    }
-
-    private Routes add(Link peer, Consumer<HttpClient.Builder> tls, URI[] origins) {
-      Supplier<Route> route = route(peer, tls);
-      for (URI origin : origins) {
-        add(origin, route);
-      }
-      return this;
     }
 
     private void add(URI origin, Supplier<Route> route) {

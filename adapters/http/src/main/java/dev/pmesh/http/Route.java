@@ -13,8 +13,13 @@ record Route(Link peer, HttpClient client, Outlet outlet) {
   static String origin(URI uri) {
     Preconditions.checkArgument(
         uri.getScheme() != null && uri.getHost() != null, "a URL needs a scheme and a host");
-    String scheme = uri.getScheme().toLowerCase(Locale.ROOT);
-    int port = uri.getPort() >= 0 ? uri.getPort() : scheme.equals("https") ? 443 : 80;
-    return scheme + "://" + uri.getHost().toLowerCase(Locale.ROOT) + ":" + port;
+    return uri.getScheme().toLowerCase(Locale.ROOT) + "://" + authority(uri);
+  }
+
+  static String authority(URI uri) {
+    int usual = uri.getScheme().equalsIgnoreCase("https") ? 443 : 80;
+    return uri.getHost().toLowerCase(Locale.ROOT)
+        + ":"
+        + (uri.getPort() >= 0 ? uri.getPort() : usual);
   }
 }

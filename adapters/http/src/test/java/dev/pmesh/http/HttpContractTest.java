@@ -26,7 +26,7 @@ class HttpContractTest extends HopContract {
 
   private final AtomicReference<Step> beforeTheFilter = new AtomicReference<>();
   private volatile Step beforeRetry;
-  private Receivers receivers;
+  Receivers receivers;
 
   @Override
   protected void start() throws Exception {
@@ -72,7 +72,11 @@ class HttpContractTest extends HopContract {
 
   @Override
   protected void transfer(String to, String payload) throws Exception {
-    receivers.deliver(to, payload);
+    post(receivers.uri(to), payload);
+  }
+
+  void post(URI uri, String payload) throws Exception {
+    assertThat(Web.post(receivers.client(), uri, payload).statusCode()).isEqualTo(200);
   }
 
   @Override
@@ -84,7 +88,7 @@ class HttpContractTest extends HopContract {
   @Override
   protected void transferWithRetry(String to, String payload, Step between) throws Exception {
     beforeRetry = between;
-    Web.post(receivers.client(), receivers.uri(SENDER).resolve(to), payload);
+    post(receivers.uri(SENDER).resolve(to), payload);
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Suppliers;
 import dev.pmesh.enforcer.Enforcer;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +15,7 @@ final class Receivers implements AutoCloseable {
   final Web web;
   private final Map<String, URI> uris = new HashMap<>();
   private final MeshHttpClient.Routes routes;
-  private final Supplier<HttpClient> client;
+  private final Supplier<MeshHttpClient> client;
 
   Receivers(Path dir, Enforcer sender) {
     web = new Web(dir);
@@ -38,7 +37,7 @@ final class Receivers implements AutoCloseable {
     return uris.get(name);
   }
 
-  HttpClient client() {
+  MeshHttpClient client() {
     return client.get();
   }
 

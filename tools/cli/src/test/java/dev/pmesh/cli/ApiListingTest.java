@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class ApiListingTest {
   private static final Pattern API =
       Pattern.compile(
-          "dev\\.pmesh\\.(policy|enforcer(\\.(adapter|spi|exits|link))?|exits|grpc|http|kafka(\\.admin)?|jdbc|query"
+          "dev\\.pmesh\\.(policy|enforcer(\\.(adapter|spi|exits|link))?|exits|grpc|http(\\.clients)?|kafka(\\.admin)?|jdbc|query"
               + "|protocol\\.(tls|admin))");
 
   @Test

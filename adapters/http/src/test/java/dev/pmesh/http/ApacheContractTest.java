@@ -1,0 +1,10 @@
+package dev.pmesh.http;
+
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ParameterizedClass
+@EnumSource(
+    value = Binding.class,
+    names = {"APACHE", "APACHE_ASYNC"})
+class ApacheContractTest extends StockClientContract {}
