@@ -22,6 +22,7 @@
     <module>adapters/pipeline</module>
     <module>adapters/sql</module>
     <module>adapters/spring</module>
+    <module>adapters/webflux</module>
     <module>servers/control</module>
     <module>servers/audit</module>
     <module>servers/console</module>
@@ -202,6 +203,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-spring-boot-starter</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-spring-boot-starter-webflux</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.http.DiscoveredAddresses;
 import dev.pmesh.http.MeshHttpClient;
+import dev.pmesh.http.clients.StockClients;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
@@ -23,7 +25,7 @@ import org.springframework.boot.ssl.SslBundle;
  * The guarded clients for the declared origins. A controller may build a template for each request,
  * so those with one transport share their threads and connections.
  */
-final class GuardedClients {
+final class GuardedClients implements AutoCloseable {
   static final String NO_ROUTES =
       "this HTTP client has no destination: set pmesh.services.NAME or pmesh.outside.NAME to the address that it calls";
   static final String NO_COOKIES =
@@ -31,16 +33,30 @@ final class GuardedClients {
 
   private final Enforcer enforcer;
   private final Settings settings;
+  private final DiscoveredAddresses instances;
   private final @Nullable MeshHttpClient usual;
+  private final @Nullable StockClients stock;
   private final Map<Object, MeshHttpClient> byTransport = new MapMaker().weakKeys().makeMap();
 
-  GuardedClients(Enforcer enforcer, Settings settings) {
+  GuardedClients(Enforcer enforcer, Settings settings, DiscoveredAddresses instances) {
+    this.instances = instances;
     this.enforcer = enforcer;
     this.settings = settings;
     this.usual =
-        settings.services() == null && settings.outside() == null && !enforcer.gate().observes()
+        settings.services() == null
+                && settings.outside() == null
+                && !ChosenInstances.POSSIBLE
+                && !enforcer.gate().observes()
             ? null
             : build(client -> {});
+    this.stock = usual == null ? null : StockClients.over(usual);
+  }
+
+  @Override
+  public void close() {
+    if (stock != null) {
+      stock.close();
+    }
   }
 
   /** Null if it could reach no origin. The read timeout is left to the caller. */
@@ -64,7 +80,8 @@ final class GuardedClients {
   }
 
   private MeshHttpClient build(Consumer<HttpClient.Builder> transport) {
-    MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer).settings(transport);
+    MeshHttpClient.Routes routes =
+        MeshHttpClient.newBuilder(enforcer).settings(transport).discover(instances::serviceAt);
     requireNonNullElse(settings.services(), Map.<String, List<URI>>of())
         .forEach((name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
     requireNonNullElse(settings.outside(), Map.<String, List<URI>>of())

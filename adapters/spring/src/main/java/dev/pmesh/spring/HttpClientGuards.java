@@ -2,6 +2,7 @@ package dev.pmesh.spring;
 
 import com.google.common.base.Suppliers;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.http.DiscoveredAddresses;
 import dev.pmesh.http.MeshHttpClient;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -23,6 +25,7 @@ import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.core.env.Environment;
 import org.springframework.http.client.AbstractClientHttpRequestFactoryWrapper;
 import org.springframework.http.client.ClientHttpRequestFactory;
@@ -46,13 +49,24 @@ public final class HttpClientGuards {
   static final String BOOTS_CONNECTORS =
       "org.springframework.boot.http.client.autoconfigure.reactive.ReactiveHttpClientAutoConfiguration";
 
+  /** It only gives Reactor Netty its threads. */
+  private static final String BOOTS_CUSTOMIZER =
+      "reactorResourceFactoryClientHttpConnectorBuilderCustomizer";
+
   /** The field in which Spring's factory and connector keep the JDK's client. */
   private static final String CLIENT = "httpClient";
 
   @Bean
-  GuardedClients pmeshRoutes(Enforcer enforcer, Environment environment) {
+  static BeanFactoryPostProcessor pmeshFollowsLoadBalancers() {
+    return ChosenInstances::follow;
+  }
+
+  @Bean
+  @Lazy(false)
+  GuardedClients pmeshRoutes(
+      Enforcer enforcer, Environment environment, DiscoveredAddresses instances) {
     HttpOptions.check(environment);
-    return new GuardedClients(enforcer, Settings.of(environment));
+    return new GuardedClients(enforcer, Settings.of(environment), instances);
   }
 
   private static HttpOptions defaults(ApplicationContext beans, String olderGroup) {
@@ -78,6 +92,9 @@ public final class HttpClientGuards {
 
   private static void refuseCustomizers(ApplicationContext beans, Class<?> type) {
     for (String name : beans.getBeanNamesForType(type)) {
+      if (name.equals(BOOTS_CUSTOMIZER)) {
+        continue;
+      }
       throw new IllegalStateException(
           "the %s '%s' would not be used: set spring.http.clients, or give the builder a JDK client with those settings"
               .formatted(type.getSimpleName(), name));

@@ -11,6 +11,7 @@ import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
+import org.springframework.boot.SpringBootVersion;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
@@ -31,6 +32,7 @@ import org.springframework.context.annotation.Lazy;
 import org.springframework.core.Ordered;
 import org.springframework.core.PriorityOrdered;
 import org.springframework.core.env.Environment;
+import org.springframework.util.ClassUtils;
 
 /** Serves with the service's certificate, and runs each request in its zone. */
 @AutoConfiguration
@@ -42,9 +44,12 @@ public final class WebGuards {
   static class Servlets {
     @Bean
     FilterRegistrationBean<MeshFilter> pmeshFilter(Enforcer enforcer, Environment environment) {
+      return new First<>(filter(enforcer, environment), 0);
+    }
+
+    static MeshFilter filter(Enforcer enforcer, Environment environment) {
       String edge = Settings.of(environment).edge();
-      return new First<>(
-          edge == null ? new MeshFilter(enforcer) : MeshFilter.atEdge(enforcer, edge), 0);
+      return edge == null ? new MeshFilter(enforcer) : MeshFilter.atEdge(enforcer, edge);
     }
 
     @Bean
@@ -94,7 +99,11 @@ public final class WebGuards {
         }
       };
     }
+  }
 
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication
+  static class Tls {
     @Bean
     ServerCertificate pmeshCertificate(Enforcer enforcer) {
       return new ServerCertificate(enforcer.credentials());
@@ -139,13 +148,26 @@ public final class WebGuards {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.REACTIVE)
   static class Reactive {
+    private static final String ADAPTER = "dev.pmesh.http.webflux.WebFluxGuards";
+
     @Bean
     static BeanFactoryPostProcessor pmeshRefusesWebFlux() {
-      return beans -> {
-        throw new IllegalStateException(
-            "no adapter guards a WebFlux server: use Spring MVC, or set"
-                + " spring.main.web-application-type=none if only WebClient is wanted");
-      };
+      return beans ->
+          Preconditions.checkState(
+              ClassUtils.isPresent(ADAPTER, WebGuards.class.getClassLoader())
+                  && SpringBootVersion.getVersion().compareTo("4") >= 0,
+              "a WebFlux server needs Boot 4 and the dependency dev.pmesh:pmesh-spring-boot-starter-webflux: add that, use Spring MVC, or set spring.main.web-application-type=none if only WebClient is wanted");
+    }
+  }
+
+  /** That dependency brings the servlet API, and puts the filter in front of the handler. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.REACTIVE)
+  @ConditionalOnClass(name = Reactive.ADAPTER)
+  static class ReactiveFilter {
+    @Bean
+    MeshFilter pmeshReactiveFilter(Enforcer enforcer, Environment environment) {
+      return Servlets.filter(enforcer, environment);
     }
   }
 }

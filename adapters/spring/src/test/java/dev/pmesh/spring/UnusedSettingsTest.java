@@ -109,7 +109,7 @@ class UnusedSettingsTest {
     try (var certificate = new ServerCertificate(enforcer.credentials())) {
       Runnable start =
           () ->
-              new WebGuards.Servlets()
+              new WebGuards.Tls()
                   .pmeshTls(certificate, environment)
                   .customize(new TomcatServletWebServerFactory());
       assertThatThrownBy(start::run).hasMessageContaining("server.ssl.client-auth");

@@ -1,0 +1,106 @@
+package dev.pmesh.http.webflux;
+
+import com.google.common.base.Preconditions;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.http.MeshFilter;
+import jakarta.servlet.ServletRequest;
+import java.util.List;
+import org.apache.catalina.Container;
+import org.apache.catalina.Context;
+import org.apache.catalina.startup.Tomcat;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
+import org.springframework.boot.tomcat.reactive.TomcatReactiveWebServerFactory;
+import org.springframework.boot.web.server.WebServerFactoryCustomizer;
+import org.springframework.boot.web.server.reactive.ReactiveWebServerFactory;
+import org.springframework.cloud.gateway.config.HttpClientProperties;
+import org.springframework.cloud.gateway.filter.GlobalFilter;
+import org.springframework.cloud.gateway.filter.headers.HttpHeadersFilter;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.core.Ordered;
+import org.springframework.core.annotation.Order;
+import org.springframework.http.server.reactive.HttpHandler;
+import org.springframework.http.server.reactive.ServerHttpRequestDecorator;
+import org.springframework.web.server.WebExceptionHandler;
+import reactor.core.publisher.Mono;
+
+/**
+ * Serves WebFlux on Tomcat, behind the same filter as any servlet. Its place between Boot's two
+ * configurations makes Boot choose Tomcat where it has Netty too.
+ */
+@AutoConfiguration(
+    afterName = {
+      "dev.pmesh.spring.WebGuards",
+      "org.springframework.boot.tomcat.autoconfigure.reactive.TomcatReactiveWebServerAutoConfiguration"
+    },
+    beforeName =
+        "org.springframework.boot.reactor.netty.autoconfigure.NettyReactiveWebServerAutoConfiguration")
+@ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.REACTIVE)
+@ConditionalOnBean(MeshFilter.class)
+public final class WebFluxGuards {
+  private static final String SERVLET = "pmesh-webflux";
+
+  @Bean
+  WebServerFactoryCustomizer<ReactiveWebServerFactory> pmeshWebFluxServer(
+      MeshFilter filter, ObjectProvider<HttpHandler> handler) {
+    return server -> {
+      Preconditions.checkState(
+          server instanceof TomcatReactiveWebServerFactory,
+          "only Tomcat can be guarded: remove the bean of type %s",
+          server.getClass().getName());
+      ((TomcatReactiveWebServerFactory) server)
+          .addContextCustomizers(context -> serve(context, filter, handler));
+    };
+  }
+
+  @SuppressWarnings("deprecation") // The Tomcat of Boot 4.0 has no other way to map a servlet.
+  private static void serve(
+      Context context, MeshFilter filter, ObjectProvider<HttpHandler> handler) {
+    context.removeServletMapping("/");
+    for (Container boots : context.findChildren()) {
+      context.removeChild(boots);
+    }
+    Tomcat.addServlet(context, SERVLET, new HandlerServlet(handler::getObject))
+        .setAsyncSupported(true);
+    context.addServletMappingDecoded("/", SERVLET);
+    context.addServletContainerInitializer(
+        (classes, application) -> filter.register(application), null);
+  }
+
+  /** A block or refusal reaches the caller as that, and not as Boot's page for a 500. */
+  @Bean
+  @Order(Ordered.HIGHEST_PRECEDENCE)
+  WebExceptionHandler pmeshOutcomes() {
+    return (exchange, failure) -> {
+      FlowException denied = FlowException.behind(failure);
+      if (denied != null
+          && ServerHttpRequestDecorator.getNativeRequest(exchange.getRequest())
+              instanceof ServletRequest request
+          && request.getAttribute(Serving.class.getName()) instanceof Serving serving) {
+        serving.end(denied);
+        return Mono.empty();
+      }
+      return Mono.error(failure);
+    };
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(GlobalFilter.class)
+  static class Gateway {
+    @Bean
+    GatewayRouting pmeshGatewayRouting(
+        ObjectProvider<List<HttpHeadersFilter>> headerFilters,
+        ObjectProvider<HttpClientProperties> properties) {
+      return new GatewayRouting(headerFilters::getIfAvailable, properties::getObject);
+    }
+
+    @Bean
+    GatewayReplies pmeshGatewayReplies() {
+      return new GatewayReplies();
+    }
+  }
+}
