@@ -65,6 +65,15 @@ public final class SqlClient implements AutoCloseable {
     return sender.lend(task, deadline());
   }
 
+  /**
+   * Makes a writer of batches, for a statement whose first parameter is the row's key. Keep it: the
+   * order of a key's rows holds within one writer.
+   */
+  public BatchWriter newWriter(String sql) {
+    return new BatchWriter(
+        this, sql, sender instanceof GuardedSender guarded ? guarded.guard().gate() : null);
+  }
+
   private <T> CompletionStage<T> send(
       String sql, @Nullable Object[] values, Statement.Result<T> result) {
     int seconds = (int) Math.ceil(timeoutNanos / 1e9);

@@ -1,0 +1,198 @@
+package dev.pmesh.pipeline;
+
+import com.google.common.base.Preconditions;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.spi.Divisible;
+import dev.pmesh.jdbc.internal.guard.Deadline;
+import dev.pmesh.pipeline.WriteQueue.Entry;
+import dev.pmesh.pipeline.WriteQueue.Group;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes batches of rows by one statement, whose first parameter is the row's key. A key's rows are
+ * written in the order in which their batches were sent. Batches that have to wait then share a
+ * statement if they have the same categories, so a slow database gets fewer and larger writes.
+ *
+ * <p>A row has the categories of its batch, and the members of the zones that added and sent it. A
+ * batch is not atomic: one that fails may have been written in part.
+ */
+public final class BatchWriter {
+  private static final String ORIGIN = "a batch's row";
+
+  private final SqlClient client;
+  private final String sql;
+
+  /** Null in a client with no guard. */
+  private final @Nullable Gate gate;
+
+  private final WriteQueue queue = new WriteQueue();
+
+  BatchWriter(SqlClient client, String sql, @Nullable Gate gate) {
+    this.client = client;
+    this.sql = sql;
+    this.gate = gate;
+  }
+
+  public Batch newBatch() {
+    return new Batch();
+  }
+
+  /** Rows that succeed or fail as one stage. For one thread at a time. */
+  public final class Batch {
+    private List<Entry> entries = new ArrayList<>();
+
+    private Batch() {}
+
+    /**
+     * Adds a row as data of the current zone, with a value for each {@code ?}.
+     *
+     * @throws IllegalArgumentException if the first is no integer, text, UUID or bytes, or another
+     *     is of a class that could change while it waits
+     */
+    public void add(@Nullable Object... values) {
+      List<@Nullable Object> copy = Values.copyOf(values);
+      Preconditions.checkArgument(
+          Values.arePlain(copy),
+          "a row takes only numbers, booleans, text, bytes, UUIDs, dates and timestamps");
+      entries.add(new Entry(copy, gate == null ? Label.PUBLIC : gate.zone().label()));
+    }
+
+    /** Sends the rows that were added since the last call. The stage is as the client's others. */
+    public CompletionStage<Void> send() {
+      Group group = new Group(entries, gate == null ? null : gate.zone());
+      entries = new ArrayList<>();
+      if (group.isWritten()) {
+        group.succeed(Label.PUBLIC);
+      } else if (queue.offer(group)) {
+        writeNext();
+      } else {
+        group.fail(Label.PUBLIC, Failures.overload());
+      }
+      return group.stage();
+    }
+  }
+
+  private void writeNext() {
+    for (List<Entry> rows = queue.take(); !rows.isEmpty(); rows = queue.take()) {
+      write(rows);
+    }
+  }
+
+  private void write(List<Entry> rows) {
+    List<Group> groups = rows.stream().map(Entry::group).distinct().toList();
+    Zone zone = gate == null ? null : open(gate, groups);
+    try (Scope scope = zone == null ? null : zone.bind()) {
+      var unused =
+          client
+              .<Boolean>withConnection(
+                  connection -> execute(connection, zone, rows, groups.size() > 1))
+              .whenComplete((written, failure) -> ended(zone, rows, groups, failure));
+    } catch (RuntimeException refused) {
+      ended(zone, rows, groups, refused);
+    }
+  }
+
+  /** The statement's zone has no members, who would else be in every row. */
+  private static Zone open(Gate gate, List<Group> groups) {
+    Zone first = groups.get(0).zone();
+    Zone zone = gate.open(Label.PUBLIC, ORIGIN, first.id());
+    Label categories = groups.get(0).categories();
+    for (AuditEvent.Entry rise : first.trail()) {
+      Label part = rise.label().apartFromConsent();
+      if (categories.covers(part)) {
+        zone.join(part, rise.origin());
+      }
+    }
+    zone.join(categories, ORIGIN);
+    zone.belongTo(
+        (Divisible)
+            () -> {
+              boolean any = false;
+              for (Group group : groups) {
+                any |= group.zone().owner() instanceof Divisible work && work.divide();
+              }
+              return any;
+            });
+    return zone;
+  }
+
+  private boolean execute(
+      Connection connection, @Nullable Zone zone, List<Entry> rows, boolean shared)
+      throws SQLException {
+    // Shared rows are sent again after a failure, and only the guard's batch is sure to be atomic.
+    boolean inTransaction = shared && zone == null;
+    if (inTransaction) {
+      connection.setAutoCommit(false);
+    }
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (Entry row : rows) {
+        try (Scope scope = zone == null ? null : enter(zone, row)) {
+          for (int i = 0; i < row.values.size(); i++) {
+            statement.setObject(i + 1, Values.toJdbc(row.values.get(i)));
+          }
+          statement.addBatch();
+        }
+      }
+      statement.executeBatch();
+    }
+    if (inTransaction) {
+      connection.commit();
+    }
+    return true;
+  }
+
+  private static @Nullable Scope enter(Zone zone, Entry row) {
+    Label label = row.label();
+    if (zone.label().covers(label)) {
+      return null;
+    }
+    Zone own = zone.subZone();
+    own.join(label, ORIGIN);
+    return own.bind();
+  }
+
+  private void ended(
+      @Nullable Zone zone, List<Entry> rows, List<Group> groups, @Nullable Throwable thrown) {
+    Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    if (failure == null) {
+      List<Group> written = queue.written(rows);
+      Label learnt = zone == null ? Label.PUBLIC : zone.learnt();
+      groups.forEach(group -> group.gain(learnt));
+      writeNext();
+      written.forEach(group -> group.succeed(learnt));
+    } else if (failure instanceof SQLException error && isOutage(error)) {
+      // The error itself could quote another batch's row.
+      List<Group> waiting = queue.clear(rows);
+      groups.forEach(group -> group.fail(Label.PUBLIC, Failures.unknown(error.getSQLState())));
+      waiting.forEach(group -> group.fail(Label.PUBLIC, Failures.late()));
+    } else if (groups.size() > 1) {
+      queue.retryApart(rows);
+      writeNext();
+    } else {
+      queue.drop(rows);
+      writeNext();
+      // A value that a setter turned down has not raised the statement's zone.
+      Label quoted = Label.joinAll(rows.stream().map(Entry::label).toList());
+      groups.get(0).fail(zone == null ? quoted : quoted.join(zone.label()), failure);
+    }
+    if (zone != null) {
+      zone.end();
+    }
+  }
+
+  private static boolean isOutage(SQLException error) {
+    return Deadline.isOutcomeUnknown(error) || error instanceof SQLTransientException;
+  }
+}

@@ -1,0 +1,208 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.Site.Answer;
+import dev.pmesh.pipeline.BatchWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Batches that wait for a database go together, and each fares as it would have alone. */
+class BatchWriterTest extends OnDatabase {
+  private static final String PICK = Clients.PUT.replace("notes", "ads_picks");
+
+  private Clients clients;
+  private BatchWriter notes;
+
+  @BeforeEach
+  void connect() {
+    clients = new Clients(site);
+    notes = clients.of("app").newWriter(Clients.PUT);
+  }
+
+  @AfterEach
+  void disconnect() {
+    clients.close();
+  }
+
+  private CompletableFuture<Answer> send(
+      BatchWriter writer, List<String> label, String body, long... ids) {
+    return clients.in(
+        "app",
+        label,
+        client -> {
+          BatchWriter.Batch batch = writer.newBatch();
+          LongStream.of(ids).forEach(id -> batch.add(id, body));
+          return batch.send();
+        });
+  }
+
+  /** Holds the pool, with both of the writer's statements waiting for it. */
+  private AutoCloseable stall(BatchWriter writer) {
+    AutoCloseable held = clients.holdPool("app");
+    var unused = List.of(send(writer, List.of(), "-", -1), send(writer, List.of(), "-", -2));
+    return held;
+  }
+
+  @Test
+  void waitingBatchesShareACommitAndAKeysRowsKeepTheirOrder() throws Exception {
+    site.create("CREATE TABLE t_counts (id bigint PRIMARY KEY, body text)");
+    BatchWriter appends =
+        clients
+            .of("app")
+            .newWriter(
+                "INSERT INTO t_counts VALUES (?, ?)"
+                    + " ON CONFLICT (id) DO UPDATE SET body = t_counts.body || excluded.body");
+    List<CompletableFuture<Answer>> all = new ArrayList<>();
+    try (AutoCloseable stalled = stall(appends)) {
+      for (int n = 0; n < 40; n++) {
+        all.add(send(appends, List.of(), "", 100 + n, 200 + n));
+      }
+      all.add(send(appends, List.of(), "a", 1, 2));
+      all.add(send(appends, List.of("clicks"), "b", 1, 1));
+      all.add(send(appends, List.of(), "c", 2, 1));
+    }
+    all.forEach(CompletableFuture::join);
+
+    assertThat(site.admin("SELECT body FROM t_counts WHERE id IN (1, 2) ORDER BY id"))
+        .containsExactly("abbc", "ac");
+    assertThat(
+            site.admin(
+                "SELECT count(*) || ' in ' || count(DISTINCT xmin::text) FROM t_counts WHERE id >= 100"))
+        .containsExactly("80 in 1");
+  }
+
+  @Test
+  void aBatchGivesItsCategoriesToNoOthersRowsOrSender() throws Exception {
+    CompletableFuture<Answer> faith;
+    CompletableFuture<Answer> weather;
+    try (AutoCloseable stalled = stall(notes)) {
+      faith = send(notes, List.of("religion"), "quaker", 1, 2);
+      weather = send(notes, List.of(), "rain", 3, 4);
+    }
+    assertThat(faith.get().label()).containsExactly("religion");
+    assertThat(weather.get().label()).isEmpty();
+    assertBlocked(() -> site.ask("ads", "SELECT body FROM notes WHERE id = 2"));
+    assertThat(site.ask("ads", "SELECT body FROM notes WHERE id = 3").rows())
+        .containsExactly("rain");
+  }
+
+  @Test
+  void aBadRowFailsItsOwnBatchAlone() throws Exception {
+    site.create("CREATE TABLE t_short (id bigint PRIMARY KEY, body varchar(4))");
+    BatchWriter inserts = clients.of("app").newWriter("INSERT INTO t_short VALUES (?, ?)");
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(inserts)) {
+      all =
+          List.of(
+              send(inserts, List.of(), "one", 1, 2),
+              send(inserts, List.of(), "too long", 3, 4),
+              send(inserts, List.of(), "two", 4, 5));
+    }
+    all.get(0).get();
+    assertThat(Clients.stateOf(all.get(1))).isEqualTo("22001");
+    all.get(2).get();
+    assertThat(site.admin("SELECT id || body FROM t_short WHERE id > 0 ORDER BY id"))
+        .containsExactly("1one", "2one", "4two", "5two");
+  }
+
+  @Test
+  void aLostConnectionFailsWhatWaitsAndTheWriterGoesOn() throws Exception {
+    send(notes, List.of(), "first", 1).get();
+    List<CompletableFuture<Answer>> lost;
+    try (AutoCloseable held = clients.holdPool("app")) {
+      lost = List.of(send(notes, List.of(), "lost", 1), send(notes, List.of(), "behind", 1));
+      site.admin(
+          "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity"
+              + " WHERE datname = current_database() AND usename <> session_user");
+    }
+    // The pool may notice the loss itself. Either way no later row overtakes an earlier one.
+    boolean both = lost.get(0).handle((ok, failure) -> failure == null).get();
+    assertThat(lost.get(1).handle((ok, failure) -> failure == null).get()).isEqualTo(both);
+    send(notes, List.of(), "again", 1).get();
+    assertThat(site.admin("SELECT body FROM notes WHERE id = 1")).containsExactly("again");
+  }
+
+  private CompletableFuture<Answer> sendOfMembers(BatchWriter writer, long[]... keyAndMember) {
+    Enforcer app = site.mesh.enforcer("app");
+    return clients.in(
+        "app",
+        List.of(),
+        client -> {
+          BatchWriter.Batch batch = writer.newBatch();
+          for (long[] row : keyAndMember) {
+            long key = row[0];
+            long member = row[1];
+            var unused =
+                app.subZone(
+                    () -> {
+                      Zone.current()
+                          .join(
+                              site.mesh.label("clicks").about(app.consent().of(member).subjects()),
+                              "her event");
+                      batch.add(key, "of " + member);
+                      return true;
+                    });
+          }
+          return batch.send();
+        });
+  }
+
+  private static long[] own(long member) {
+    return new long[] {member, member};
+  }
+
+  @Test
+  void eachRowKeepsItsOwnMember() throws Exception {
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {notes: id}\n" + Site.POLICY);
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(notes)) {
+      all =
+          List.of(
+              sendOfMembers(notes, own(1), own(2)),
+              sendOfMembers(notes, own(3), new long[] {4, 1}));
+    }
+    all.forEach(CompletableFuture::join);
+    site.mesh.withdraw(1, "ads");
+
+    assertThat(site.ask("ads", "SELECT body FROM notes WHERE id > 0 ORDER BY id").rows())
+        .containsExactly("of 2", "of 3");
+  }
+
+  @Test
+  void aWithdrawalWhileTheyWaitBlocksOnlyHerBatch() throws Exception {
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {ads_picks: id}\n" + Site.POLICY);
+    BatchWriter picks = clients.of("app").newWriter(PICK);
+    CompletableFuture<Answer> hers;
+    CompletableFuture<Answer> others;
+    try (AutoCloseable stalled = stall(picks)) {
+      hers = sendOfMembers(picks, own(1), own(2));
+      others = sendOfMembers(picks, own(3), own(4));
+      site.mesh.withdraw(2, "ads");
+    }
+    assertThat(Clients.failureOf(hers)).isInstanceOf(BlockedException.class);
+    others.get();
+    assertThat(site.admin("SELECT id FROM ads_picks WHERE id > 0 ORDER BY 1"))
+        .containsExactly("3", "4");
+  }
+
+  @Test
+  void aRowNeedsAZoneAndAKey() {
+    assertThatThrownBy(() -> notes.newBatch().add(1L, "x")).isInstanceOf(RefusedException.class);
+    try (var zone = site.enter("app")) {
+      assertThatThrownBy(() -> notes.newBatch().add(1.5, "x")).hasMessageContaining("key");
+      assertThatThrownBy(() -> notes.newBatch().add(1L, new StringBuilder()))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+}
