@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.kafka.internal.client.Overrides;
 import dev.pmesh.kafka.internal.consume.Batching;
 import dev.pmesh.kafka.internal.consume.PollLoop;
@@ -116,12 +117,7 @@ public final class ConsumerBuilder<K, V> {
 
   /** Starts a thread that hands over one record at a time, each in a zone of its own. */
   public GuardedConsumer start(Handler<ConsumerRecord<K, V>> handler) {
-    return launchSingles(
-        MAX_CALLS,
-        batch -> {
-          handler.handle(batch.get(0));
-          return null;
-        });
+    return launchSingles(MAX_CALLS, batch -> noStageOf(handler, batch.get(0)));
   }
 
   /**
@@ -140,14 +136,8 @@ public final class ConsumerBuilder<K, V> {
    */
   public GuardedConsumer startBatches(
       int maxRecords, Duration maxWait, Handler<List<ConsumerRecord<K, V>>> handler) {
-    return launchBatches(
-        maxRecords,
-        maxWait,
-        MAX_CALLS,
-        batch -> {
-          handler.handle(batch);
-          return null;
-        });
+    Subscription.OpenCall<K, V> call = batch -> noStageOf(handler, batch);
+    return launchBatches(maxRecords, maxWait, MAX_CALLS, call);
   }
 
   /** As {@link #startBatches} and {@link #startAsync} together. */
@@ -156,14 +146,42 @@ public final class ConsumerBuilder<K, V> {
       Duration maxWait,
       int maxCalls,
       AsyncHandler<List<ConsumerRecord<K, V>>> handler) {
-    return launchBatches(maxRecords, maxWait, maxCalls, batch -> stageOf(handler, batch));
+    Subscription.OpenCall<K, V> call = batch -> stageOf(handler, batch);
+    return launchBatches(maxRecords, maxWait, maxCalls, call);
+  }
+
+  /**
+   * As {@link #startBatches}, for a handler that stores each record under its member. Its zone has
+   * the batch's categories and no member. Open each record in a {@code subZone}, which then has
+   * that record's member alone, so that the batch stays whole under consent.
+   */
+  public GuardedConsumer startSealedBatches(
+      int maxRecords, Duration maxWait, Handler<List<Sealed<ConsumerRecord<K, V>>>> handler) {
+    Subscription.SealedCall<K, V> call = batch -> noStageOf(handler, batch);
+    return launchBatches(maxRecords, maxWait, MAX_CALLS, call);
+  }
+
+  /** As {@link #startSealedBatches} and {@link #startAsync} together. */
+  public GuardedConsumer startSealedBatchesAsync(
+      int maxRecords,
+      Duration maxWait,
+      int maxCalls,
+      AsyncHandler<List<Sealed<ConsumerRecord<K, V>>>> handler) {
+    Subscription.SealedCall<K, V> call = batch -> stageOf(handler, batch);
+    return launchBatches(maxRecords, maxWait, maxCalls, call);
+  }
+
+  private static <T> @Nullable CompletionStage<?> noStageOf(Handler<T> handler, T input)
+      throws Exception {
+    handler.handle(input);
+    return null;
   }
 
   private static <T> CompletionStage<?> stageOf(AsyncHandler<T> handler, T input) throws Exception {
     return Objects.requireNonNull(handler.handle(input), "the handler returned no stage");
   }
 
-  private GuardedConsumer launchSingles(int maxCalls, Subscription.Call<K, V> handler) {
+  private GuardedConsumer launchSingles(int maxCalls, Subscription.OpenCall<K, V> handler) {
     return launch(new Batching(1, 0, false, maxCalls), Map.of(), handler);
   }
 

@@ -12,6 +12,12 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
  * @param waitAfterFetch what is left of the batch's wait once the brokers have had their part
  */
 public record FetchPacing(Map<String, Object> settings, Duration waitAfterFetch) {
+  /**
+   * The most that a busy consumer commits. Each is a write that brokers copy and sync, and a crash
+   * repeats what came since the last. See journal/emits-on-a-network.md.
+   */
+  public static final int COMMITS_A_SECOND = 4;
+
   /** With less, an idle consumer would do little but fetch. */
   private static final long SHORTEST_MILLIS = 20;
 

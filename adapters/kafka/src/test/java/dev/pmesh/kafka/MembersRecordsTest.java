@@ -171,6 +171,104 @@ class MembersRecordsTest extends KafkaScenario {
     expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
   }
 
+  @Test
+  void aSealedBatchStaysWholeAndEachRecordKeepsItsOwnMember() {
+    nameMembersBy("key");
+    emitThirty();
+    String relayed = broker.topic("t", 1);
+    var out = producer("worker");
+    List<String> calls = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("worker", events)
+            .startSealedBatches(
+                30,
+                Duration.ofHours(1),
+                batch -> {
+                  for (var sealed : batch) {
+                    var unused =
+                        mesh.enforcer("worker")
+                            .subZone(
+                                () -> {
+                                  var one = sealed.open();
+                                  return out.send(
+                                      new ProducerRecord<>(relayed, one.key(), one.value()));
+                                });
+                  }
+                  calls.add(labelled(batch.size()) + Zone.current().label().subjects());
+                }));
+    awaitCommitted(30);
+    assertThat(calls).containsExactly("30 [city]0 named");
+    assertThat(mesh.audit()).isEmpty();
+    mesh.withdraw(7, "ads");
+
+    closing(consumer("ads", relayed).start(record -> seen.add(record.value())));
+    expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
+  }
+
+  @Test
+  void aSealedRecordIsBlockedByAWithdrawalBeforeItIsOpened() {
+    nameMembersBy("key");
+    emitThirty();
+    closing(
+        consumer("ads", events)
+            .startSealedBatches(
+                30,
+                Duration.ofSeconds(1),
+                batch -> {
+                  mesh.withdraw(7, "ads");
+                  List<String> opened = batch.stream().map(one -> one.open().value()).toList();
+                  seen.addAll(opened);
+                }));
+    expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
+    assertThat(auditedRules()).containsOnly("consent/ads");
+  }
+
+  @Test
+  void aSealedRecordIsParkedUnderItsMember() {
+    nameMembersBy("key");
+    emitThirty();
+    String dead = broker.topic("dead", 1);
+    closing(
+        consumer("worker", events)
+            .deadLetters(dead)
+            .startSealedBatches(
+                30,
+                Duration.ofHours(1),
+                batch -> {
+                  throw new IllegalStateException("unopened");
+                }));
+    awaitCommitted(30);
+    mesh.withdraw(7, "ads");
+
+    closing(consumer("ads", dead).start(record -> seen.add(record.value())));
+    expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
+  }
+
+  @Test
+  void skipsForConsentShareARecordOfTheAuditThatComesBeforeLaterRecords() {
+    nameMembersBy("key");
+    emitThirty();
+    emit(new ProducerRecord<>(events, "8", "a faith"), RELIGION);
+    List.of(3, 7, 20).forEach(id -> mesh.withdraw(id, "ads"));
+    List<BlockedRecord> blocked = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("ads", events)
+            .onBlocked(blocked::add)
+            .startBatches(
+                31,
+                Duration.ofSeconds(1),
+                batch ->
+                    seen.add(batch.size() + " after " + auditedRules().contains("consent/ads"))));
+
+    until(() -> blocked.size() == 4);
+    assertThat(seen).containsExactly("27 after true");
+    assertThat(blocked).extracting(BlockedRecord::offset).containsExactly(3L, 7L, 20L, 30L);
+    assertThat(blocked)
+        .extracting(one -> mesh.audit(one.auditId()).orElseThrow())
+        .extracting(event -> event.reference().substring(events.length()) + " x" + event.count())
+        .containsExactly("-0@3..20 x3", "-0@3..20 x3", "-0@3..20 x3", "-0@30 x1");
+  }
+
   private void relayInOneBatch(String to) {
     var out = producer("worker");
     closing(

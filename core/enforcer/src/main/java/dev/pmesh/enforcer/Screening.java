@@ -12,21 +12,26 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Screens items ahead of their hand-over, and remembers the labels that have passed. */
 @SuppressWarnings("ReferenceEquality") // Seals give the same object for the same label.
 final class Screening implements ReadBatch {
-  private static final int SLOT_BITS = 6;
+  private static final int FEW_SLOTS = 64;
+
+  /** For a reader that has met more labels. Many make one batch and no other. */
+  private static final int MANY_SLOTS = 4096;
 
   /** Stands for the items that share a result. It is no removal, so that an erasure stops them. */
   private static final Item ANY = Item.of(null, new byte[0]);
 
   private final Gate gate;
-  private final @Nullable Passed[] recent = new Passed[1 << SLOT_BITS];
+  private final ConsentSkips skips;
   private final List<Passed> distinct = new ArrayList<>();
   private Policy policy = Policy.EMPTY;
-  private boolean remembersAny;
+  private @Nullable Passed[] recent = new Passed[FEW_SLOTS];
+  private int remembered;
   private boolean gathered;
 
   private static final class Passed implements Screened {
@@ -72,6 +77,7 @@ final class Screening implements ReadBatch {
 
   Screening(Gate gate) {
     this.gate = gate;
+    this.skips = new ConsentSkips(gate);
   }
 
   @Override
@@ -79,9 +85,9 @@ final class Screening implements ReadBatch {
     Policy held = gate.policy();
     boolean changed = held.edition() != policy.edition();
     policy = held;
-    if (remembersAny && (changed || held.consent().isUsed())) {
+    if (remembered > 0 && (changed || held.consent().isUsed())) {
       Arrays.fill(recent, null);
-      remembersAny = false;
+      remembered = 0;
     }
     return changed;
   }
@@ -106,8 +112,11 @@ final class Screening implements ReadBatch {
     if (!rules.goesByLabelsAlone()) {
       return judge(from, rules, item, item, own);
     }
-    int slot =
-        ((own.hashCode() + from.target.nameHash) * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
+    if (remembered > MANY_SLOTS / 4 && recent.length == FEW_SLOTS) {
+      recent = new Passed[MANY_SLOTS];
+    }
+    int hash = (own.hashCode() + from.target.nameHash) * 0x9E3779B9;
+    int slot = hash >>> (Integer.numberOfLeadingZeros(recent.length) + 1);
     Passed known = recent[slot];
     if (known != null && known.store == from && known.own.equals(own)) {
       return known.decision;
@@ -115,7 +124,7 @@ final class Screening implements ReadBatch {
     Decision<Screened> decision = judge(from, rules, item, ANY, own);
     if (decision instanceof Decision.Allowed<Screened> allowed) {
       recent[slot] = (Passed) allowed.value();
-      remembersAny = true;
+      remembered = Math.min(remembered + 1, MANY_SLOTS);
     }
     return decision;
   }
@@ -135,15 +144,18 @@ final class Screening implements ReadBatch {
   }
 
   private @Nullable Denial tryScreen(Label label, Target to, GuardedStore store, Item item) {
-    return to.allows(policy, label)
-        ? null
-        : gate.tryScreen(label, to, store.name(), item.reference());
+    if (to.allows(policy, label)) {
+      return null;
+    }
+    Denial skipped = skips.tryAdd(policy, label, to, store, item);
+    return skipped != null ? skipped : gate.tryScreen(label, to, store.name(), item.reference());
   }
 
   @Override
   public void flush() {
     if (gathered) {
       gathered = false;
+      skips.close();
       gate.flushBlocks();
     }
   }
@@ -168,13 +180,22 @@ final class Screening implements ReadBatch {
 
   @Override
   public Decision<Void> admit(Zone zone, List<Screened> items) {
+    return admit(zone, items, Passed::label);
+  }
+
+  @Override
+  public Decision<Void> admitSealed(Zone zone, List<Screened> items) {
+    return admit(zone, items, item -> item.label.apartFromConsent());
+  }
+
+  private Decision<Void> admit(Zone zone, List<Screened> items, Function<Passed, Label> gains) {
     try {
       for (Screened item : items) {
         if (((Passed) item).admitting++ == 0) {
           distinct.add((Passed) item);
         }
       }
-      return Decision.of(tryAdmit(gate.policy(), zone));
+      return Decision.of(tryAdmit(gate.policy(), zone, gains));
     } catch (RefusedException noLease) {
       return new Decision.Refused<>(noLease);
     } finally {
@@ -185,7 +206,7 @@ final class Screening implements ReadBatch {
     }
   }
 
-  private @Nullable Denial tryAdmit(Policy held, Zone zone) {
+  private @Nullable Denial tryAdmit(Policy held, Zone zone, Function<Passed, Label> gains) {
     Label own = zone.label();
     Label all = own;
     for (Passed each : distinct) {
@@ -193,13 +214,13 @@ final class Screening implements ReadBatch {
         // It is not counted, since the adapter goes on at once.
         return Denial.of(new RefusedException(RefusedException.Reason.STALE_POLICY));
       }
-      all = all.join(each.label);
+      all = all.join(gains.apply(each));
     }
     boolean several = distinct.size() > 1;
     boolean rises = all != own;
     Denial denial =
         (rises || several) && !gate.self().allows(held, all)
-            ? tryTogether(held, zone, rises)
+            ? tryTogether(held, zone, rises, gains)
             : null;
     if (denial != null) {
       return denial;
@@ -212,15 +233,16 @@ final class Screening implements ReadBatch {
     for (Passed each : distinct) {
       gate.countRead(each.store.origin, each.label, each.admitting);
       if (!hasAll) {
-        zone.join(each.label, each.store.bareName);
+        zone.join(gains.apply(each), each.store.bareName);
       }
     }
     return null;
   }
 
   /** A zone that gains nothing is not blocked for what it had already. */
-  private @Nullable Denial tryTogether(Policy held, Zone zone, boolean withTheZones) {
-    Label items = Label.joinAll(distinct.stream().map(Passed::label).toList());
+  private @Nullable Denial tryTogether(
+      Policy held, Zone zone, boolean withTheZones, Function<Passed, Label> gains) {
+    Label items = Label.joinAll(distinct.stream().map(gains).toList());
     Label joined = withTheZones ? items.join(zone.label()) : items;
     // An observer's audit has the label of each item already.
     if (gate.self().allows(held, joined)

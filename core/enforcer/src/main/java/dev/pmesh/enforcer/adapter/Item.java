@@ -37,6 +37,14 @@ public interface Item {
     return "";
   }
 
+  /** An item's offset in an ordered log, such as a topic's partition. */
+  record Position(String log, long offset) {}
+
+  /** If it has one, a {@link ReadBatch} audits the items that consent keeps back as ranges. */
+  default @Nullable Position position() {
+    return null;
+  }
+
   /** One that is only a key and a value. */
   static Item of(byte @Nullable [] key, byte @Nullable [] value) {
     return new Item() {

@@ -60,4 +60,10 @@ public interface ReadBatch {
    * stand}, it is refused for {@code STALE_POLICY}.
    */
   Decision<Void> admit(Zone zone, List<Screened> items);
+
+  /**
+   * The same for items that the application gets sealed, each under its own label. The zone gains
+   * their categories, and none of their members.
+   */
+  Decision<Void> admitSealed(Zone zone, List<Screened> items);
 }

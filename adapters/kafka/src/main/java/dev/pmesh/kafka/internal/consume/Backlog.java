@@ -115,8 +115,11 @@ final class Backlog {
   }
 
   /** The same as the check that counts, straight before the handler gets the batch in a zone. */
-  boolean admit(Zone zone, List<Fetched> batch) {
-    Decision<Void> decision = reads.admit(zone, screeningsOf(batch));
+  boolean admit(Zone zone, List<Fetched> batch, boolean sealed) {
+    Decision<Void> decision =
+        sealed
+            ? reads.admitSealed(zone, screeningsOf(batch))
+            : reads.admit(zone, screeningsOf(batch));
     if (decision instanceof Decision.Refused<Void> refused
         && refused.cause().reason() == RefusedException.Reason.STALE_POLICY) {
       return screenAgain();

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.call.Attempt;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
@@ -127,6 +129,28 @@ final class Delivery<K, V> implements AutoCloseable {
       backlog.finish(1);
       return;
     }
+    int passed = gather(false);
+    Label joined = labelOfBatch();
+    if (batch.size() > 1 && !backlog.admits(joined)) {
+      passed = gather(true);
+      joined = labelOfBatch();
+    }
+    if ((inertDeserializers || backlog.stands(batch)) && lend() && run(joined)) {
+      singles = Math.max(0, singles - 1);
+      backlog.finish(passed);
+      if (batching.commitEach()) {
+        lanes.commit();
+      }
+    }
+  }
+
+  /**
+   * Fills the batch, and gives how many screened records that covers.
+   *
+   * @param withMembers whether to judge the members again as each joins. That is dear, and those
+   *     who pass alone nearly always pass together.
+   */
+  private int gather(boolean withMembers) {
     int limit = singles > 0 ? 1 : batching.maxRecords();
     batch.clear();
     Label joined = Label.PUBLIC;
@@ -136,10 +160,12 @@ final class Delivery<K, V> implements AutoCloseable {
         // Handing over a later record would show the block before it is durable.
         backlog.settle(record, record.denial);
       } else {
-        Label wider = joined.join(record.screenedLabel());
+        Label own = record.screenedLabel();
+        Label wider = joined.join(withMembers ? own : own.withoutSubjects());
         if (!batch.isEmpty()
-            && !wider.equals(joined)
-            && (!backlog.admits(wider) || (byMember && differs(record, batch.get(0))))) {
+            && ((!wider.equals(joined)
+                    && !backlog.admits(withMembers ? wider : wider.apartFromConsent()))
+                || (byMember && differs(record, batch.get(0))))) {
           break;
         }
         joined = wider;
@@ -150,13 +176,26 @@ final class Delivery<K, V> implements AutoCloseable {
         break;
       }
     }
-    if ((inertDeserializers || backlog.stands(batch)) && lend() && run(joined)) {
-      singles = Math.max(0, singles - 1);
-      backlog.finish(passed);
-      if (batching.commitEach()) {
-        lanes.commit();
-      }
+    return passed;
+  }
+
+  private Label labelOfBatch() {
+    return batch.size() == 1 ? batch.get(0).screenedLabel() : join(0, batch.size());
+  }
+
+  /** By halves, since each member who joined many others would copy their list. */
+  private Label join(int from, int to) {
+    if (to - from == 1) {
+      Label own = batch.get(from).screenedLabel();
+      return keepsMembersApart() ? own.apartFromConsent() : own;
     }
+    int middle = (from + to) >>> 1;
+    return join(from, middle).join(join(middle, to));
+  }
+
+  /** A single record gives its zone its member, as it may be parked from there. */
+  private boolean keepsMembersApart() {
+    return batch.size() > 1 && handler instanceof Subscription.SealedCall<K, V>;
   }
 
   private static boolean differs(Fetched one, Fetched other) {
@@ -192,8 +231,8 @@ final class Delivery<K, V> implements AutoCloseable {
             lanes.terms,
             first.lane.name,
             first.raw.offset());
-    if (joined.subjects().hasMembers()
-        && batch.size() > 1
+    if (batch.size() > 1
+        && (joined.subjects().hasMembers() || keepsMembersApart())
         && batch.stream().anyMatch(record -> differs(record, first))) {
       attempt.isDividedBy(() -> byMember = true);
     }
@@ -295,16 +334,13 @@ final class Delivery<K, V> implements AutoCloseable {
 
   /** Gives false, and calls nothing, if the policy has changed. */
   private boolean handOver(Attempt attempt) throws Exception {
-    List<ConsumerRecord<K, V>> records = new ArrayList<>(batch.size());
-    for (Fetched record : batch) {
-      records.add(deserialize(record.raw));
-    }
+    Callable<@Nullable CompletionStage<?>> call = prepare(attempt.zone);
     // Also if it was asked before the deserializers saw the records, since they take time.
-    if (!backlog.admit(attempt.zone, batch)) {
+    if (!backlog.admit(attempt.zone, batch, keepsMembersApart())) {
       return false;
     }
     try {
-      CompletionStage<?> stage = handler.call(records);
+      CompletionStage<?> stage = call.call();
       if (stage != null) {
         attempt.endsWith(stage, batch.size() == 1, isWary());
       }
@@ -314,6 +350,33 @@ final class Delivery<K, V> implements AutoCloseable {
     }
     attempt.finish();
     return true;
+  }
+
+  /** Deserializes the batch, and gives the call of the handler. */
+  private Callable<@Nullable CompletionStage<?>> prepare(Zone zone) {
+    if (handler instanceof Subscription.SealedCall<K, V> apart) {
+      List<Sealed<ConsumerRecord<K, V>>> sealed = new ArrayList<>(batch.size());
+      for (Fetched record : batch) {
+        sealed.add(seal(zone, record));
+      }
+      return () -> apart.call(sealed);
+    }
+    List<ConsumerRecord<K, V>> records = new ArrayList<>(batch.size());
+    for (Fetched record : batch) {
+      records.add(deserialize(record.raw));
+    }
+    return () -> ((Subscription.OpenCall<K, V>) handler).call(records);
+  }
+
+  private Sealed<ConsumerRecord<K, V>> seal(Zone zone, Fetched record) {
+    Zone own = zone.subZone();
+    own.join(record.screenedLabel(), record.lane.topic.name);
+    try (Scope scope = own.bind()) {
+      return Sealed.of(deserialize(record.raw));
+    } catch (RuntimeException failure) {
+      zone.join(own.label(), record.lane.topic.name);
+      throw failure;
+    }
   }
 
   /**

@@ -41,6 +41,11 @@ final class Fetched extends RecordItem.Read {
     this.arrivedNanos = arrivedNanos;
   }
 
+  @Override
+  public Position position() {
+    return new Position(lane.name, raw.offset());
+  }
+
   /** The label under which it is handed over. */
   Label screenedLabel() {
     return Objects.requireNonNull(screened).label();

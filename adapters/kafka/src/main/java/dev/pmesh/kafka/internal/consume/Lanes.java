@@ -2,6 +2,8 @@ package dev.pmesh.kafka.internal.consume;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.pmesh.kafka.FetchPacing;
 import dev.pmesh.kafka.internal.call.Terms;
 import dev.pmesh.kafka.internal.client.ClientVersion;
 import dev.pmesh.kafka.internal.client.StandIn;
@@ -52,6 +54,7 @@ final class Lanes implements AutoCloseable {
   private Consumer<byte[], byte[]> consumer;
   private TopicIds ids;
   private @Nullable Writer stateWriter;
+  private final RateLimiter plainCommits = RateLimiter.create(FetchPacing.COMMITS_A_SECOND);
   private boolean committing;
   private @Nullable Exception commitFailure;
   private long nextBareCommitNanos = System.nanoTime();
@@ -281,9 +284,14 @@ final class Lanes implements AutoCloseable {
 
   /**
    * Commits without waiting, unless a commit is under way: the broker takes them one flush at a
-   * time, and a queue of them would hold up the heartbeats too. The next call makes up for it.
+   * time, and a queue of them would hold up the heartbeats too. A busy consumer also waits for its
+   * pace. The next call makes up for it.
    */
   void commit() {
+    commit(false);
+  }
+
+  private void commit(boolean urgent) {
     if (committing) {
       return;
     }
@@ -292,25 +300,22 @@ final class Lanes implements AutoCloseable {
     if (offsets.isEmpty()) {
       return;
     }
+    // A partition's first position may not wait: a restart could begin further on.
+    boolean mayWait = !urgent && offsets.keySet().stream().allMatch(at -> of(at).sent != Lane.NONE);
     if (countsOnce()) {
-      if (mayWait(offsets.keySet(), System.nanoTime())) {
+      if (mayWait && transactions == null && System.nanoTime() - nextBareCommitNanos < 0) {
         return;
       }
       commitInTransaction(offsets);
       nextBareCommitNanos = System.nanoTime() + BARE_COMMITS_APART.toNanos();
+    } else if (mayWait && !plainCommits.tryAcquire()) {
+      return;
     } else {
       List<Lane> covered = offsets.keySet().stream().map(this::of).toList();
       consumer.commitAsync(offsets, (committed, failure) -> answered(covered, failure));
       committing = true;
     }
     offsets.forEach((partition, next) -> of(partition).sent = next.offset());
-  }
-
-  /** A partition's first position may not: a restart could begin further on. */
-  private boolean mayWait(Collection<TopicPartition> partitions, long nowNanos) {
-    return transactions == null
-        && nowNanos - nextBareCommitNanos < 0
-        && partitions.stream().allMatch(partition -> of(partition).sent != Lane.NONE);
   }
 
   private boolean countsOnce() {
@@ -328,9 +333,8 @@ final class Lanes implements AutoCloseable {
   /** As {@link #commitNow}, for a member that keeps its partitions. */
   void commitRewind() {
     awaitCommit();
-    nextBareCommitNanos = System.nanoTime();
     commitFailure = null;
-    commit();
+    commit(true);
     awaitCommit();
     if (commitFailure != null) {
       throw commitFailure instanceof KafkaException e ? e : new KafkaException(commitFailure);

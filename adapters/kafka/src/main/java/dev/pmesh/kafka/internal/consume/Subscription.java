@@ -1,5 +1,6 @@
 package dev.pmesh.kafka.internal.consume;
 
+import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.kafka.BlockedRecord;
 import dev.pmesh.kafka.PartitionListener;
 import dev.pmesh.kafka.StoppedPartitionException;
@@ -25,10 +26,17 @@ public record Subscription<K, V>(
     @Nullable Failures failures,
     Listeners listeners) {
 
-  /** A handler of either kind. */
-  public interface Call<K, V> {
-    /** Gives null unless the handler is asynchronous. */
+  /** A handler. A call gives null unless the handler is asynchronous. */
+  public sealed interface Call<K, V> {}
+
+  /** One whose zone has the labels of all its records. */
+  public non-sealed interface OpenCall<K, V> extends Call<K, V> {
     @Nullable CompletionStage<?> call(List<ConsumerRecord<K, V>> batch) throws Exception;
+  }
+
+  /** One whose zone has their categories, while each record keeps its own member. */
+  public non-sealed interface SealedCall<K, V> extends Call<K, V> {
+    @Nullable CompletionStage<?> call(List<Sealed<ConsumerRecord<K, V>>> batch) throws Exception;
   }
 
   /** Where records go that the handler fails on. */

@@ -37,10 +37,13 @@ public final class Interceptors<K, V> implements AutoCloseable {
     List<?> made =
         new AbstractConfig(one, settings, false)
             .getConfiguredInstances(SETTING, ProducerInterceptor.class);
-    this.all = (List<ProducerInterceptor<K, V>>) made;
+    this.all = List.copyOf((List<ProducerInterceptor<K, V>>) made);
   }
 
   public ProducerRecord<K, V> onSend(ProducerRecord<K, V> record) {
+    if (all.isEmpty()) {
+      return record;
+    }
     ProducerRecord<K, V> changed = record;
     for (ProducerInterceptor<K, V> interceptor : all) {
       try {
