@@ -3,6 +3,7 @@ package dev.pmesh.tidewell.peer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.tidewell.platform.Input;
 import dev.pmesh.tidewell.platform.Platform.Subscriber;
 import io.opentelemetry.context.Scope;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -23,7 +25,8 @@ record Screening(Checks checks, Function<Label, PeerUnit> units, Subscriber code
   private record Blocked(ConsumerRecord<?, ?> record, CompletableFuture<RuntimeException> block) {}
 
   @Override
-  public void handle(List<ConsumerRecord<byte[], byte[]>> batch) {
+  public CompletionStage<?> handle(Input input) {
+    List<ConsumerRecord<byte[], byte[]>> batch = input.records();
     List<ConsumerRecord<byte[], byte[]>> allowed = new ArrayList<>(batch.size());
     List<Blocked> blocked = new ArrayList<>();
     Set<Label> labels = new HashSet<>();
@@ -46,10 +49,11 @@ record Screening(Checks checks, Function<Label, PeerUnit> units, Subscriber code
       }
       skipped(one.record.partition(), one.record.offset(), block.auditId().toString());
     }
-    if (!allowed.isEmpty()) {
-      try (Scope scope = units.apply(Label.join(labels)).makeCurrent()) {
-        code.handle(allowed);
-      }
+    if (allowed.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    try (Scope scope = units.apply(Label.join(labels)).makeCurrent()) {
+      return code.handle(() -> allowed);
     }
   }
 

@@ -103,13 +103,19 @@ public final class GuardedPlatform implements Platform {
 
   @Override
   public Subscription subscribe(String bootstrap, Flow.Consumer flow, Subscriber subscriber) {
-    GuardedConsumer consumer =
+    var builder =
         new GuardedKafka(enforcer, bootstrap)
             .consumer(flow.name(), new ByteArrayDeserializer(), new ByteArrayDeserializer())
             .topics(flow.topic())
-            .onBlocked(b -> subscriber.skipped(b.partition(), b.offset(), b.auditId().toString()))
-            .startBatches(
-                flow.batch(), Duration.ofMillis(flow.maxWaitMillis()), subscriber::handle);
+            .onBlocked(b -> subscriber.skipped(b.partition(), b.offset(), b.auditId().toString()));
+    Duration wait = Duration.ofMillis(flow.maxWaitMillis());
+    int calls = Subscriber.MOST_BATCHES;
+    GuardedConsumer consumer =
+        subscriber.keepsMembersApart()
+            ? builder.startSealedBatchesAsync(
+                flow.batch(), wait, calls, batch -> SealedInput.handOver(batch, subscriber))
+            : builder.startBatchesAsync(
+                flow.batch(), wait, calls, batch -> subscriber.handle(() -> batch));
     return new Subscription() {
       @Override
       public void rewind(Instant to) {

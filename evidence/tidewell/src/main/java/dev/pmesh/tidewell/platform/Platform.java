@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +62,17 @@ public interface Platform extends AutoCloseable {
     void close(Duration limit);
   }
 
-  /** A consumer's code. A batch that throws comes again. */
+  /** A consumer's code. A batch that throws or fails comes again, with all later ones. */
   interface Subscriber {
-    void handle(List<ConsumerRecord<byte[], byte[]>> batch);
+    /** So many batches may be unfinished at once. */
+    int MOST_BATCHES = 128;
+
+    CompletionStage<?> handle(Input batch);
+
+    /** Whether it stores each record under its member, in a run with consent. */
+    default boolean keepsMembersApart() {
+      return false;
+    }
 
     void skipped(int partition, long offset, String auditId);
   }

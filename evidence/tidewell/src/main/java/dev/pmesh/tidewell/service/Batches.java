@@ -7,6 +7,7 @@ import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.plan.Spread;
+import dev.pmesh.tidewell.platform.Input;
 import dev.pmesh.tidewell.platform.Platform;
 import dev.pmesh.tidewell.platform.Platform.Subscription;
 import dev.pmesh.tidewell.traffic.Cause;
@@ -17,15 +18,23 @@ import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Step;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** One consumer's code: its steps run once a batch. */
+/** One consumer's code: its steps run once a batch, and the next does not wait for them. */
 final class Batches implements Platform.Subscriber {
   private static final long DEADLINE_MICROS = RunClock.micros(10);
 
   /** A skip is reported once its audit record is durable, at most this long after the check. */
   private static final long AUDIT_MICROS = RunClock.micros(10);
+
+  private static final Set<Step.Op> READ_NOTHING =
+      Set.of(Step.Op.WRITE, Step.Op.DELIVER, Step.Op.EMIT, Step.Op.PAR);
 
   private final Setting setting;
   private final Interpreter interpreter;
@@ -71,37 +80,55 @@ final class Batches implements Platform.Subscriber {
   }
 
   @Override
-  public void handle(List<ConsumerRecord<byte[], byte[]>> batch) {
+  public boolean keepsMembersApart() {
+    // What a step reads could go into any row.
+    List<Step> steps = flow.root().steps().stream().flatMap(Step::tree).toList();
+    return setting.recorder().needsConsent()
+        && steps.stream().anyMatch(step -> step.key() == Step.Key.EACH)
+        && steps.stream().allMatch(step -> READ_NOTHING.contains(step.op()));
+  }
+
+  @Override
+  public CompletionStage<?> handle(Input input) {
+    List<ConsumerRecord<byte[], byte[]>> batch = input.records();
     List<Message> events = batch.stream().map(record -> Message.decode(record.value())).toList();
     Provenance truth = Provenance.NONE;
-    // The batch was checked after the last one ended, and after each of its records was sent.
+    // The batch was checked after the last one had begun, and after each of its records was sent.
     long from = last.end;
     for (Message event : events) {
       truth = truth.join(event.truth());
       from = Math.max(from, event.sentAt());
     }
-    List<Integer> actors =
-        needsActors ? events.stream().map(e -> e.cause().actor()).distinct().toList() : List.of();
+    Map<Integer, Integer> firstOfActor = new LinkedHashMap<>();
+    for (int i = 0; needsActors && i < events.size(); i++) {
+      firstOfActor.putIfAbsent(events.get(i).cause().actor(), i);
+    }
+    List<Integer> actors = List.copyOf(firstOfActor.keySet());
     Cause cause = events.get(0).cause().consumedBy(flow.id(), actors);
     double second = events.get(0).second();
     last.second = second;
     long began = setting.now();
     Work work =
         new Work(setting.platform().current(), cause, second, began + DEADLINE_MICROS, truth);
+    work.consumes(new Work.Batch(input, firstOfActor));
     setting.recorder().received(work, flow.topic(), truth, from);
     setting.recorder().reached(work, flow.service(), actors, from);
     Ranking.compute(setting.service().cpuMicros(), cause.seed());
-    Outcome outcome = interpreter.runBelow(flow.root(), work, cause.seed()).join();
+    CompletableFuture<Outcome> steps = interpreter.runBelow(flow.root(), work, cause.seed());
     last.end = setting.now();
-    setting.meter().time(second, Part.CONSUMER, flow.name(), Wait.BATCH, last.end - began);
-    setting
-        .meter()
-        .time(
-            second,
-            Part.CONSUMER,
-            flow.name(),
-            Wait.EMIT_TO_SINK,
-            last.end - events.get(0).sentAt());
+    return steps.thenAccept(outcome -> ended(batch, events, work, began, outcome));
+  }
+
+  private void ended(
+      List<ConsumerRecord<byte[], byte[]>> batch,
+      List<Message> events,
+      Work work,
+      long began,
+      Outcome outcome) {
+    long end = setting.now();
+    long oldest = end - events.get(0).sentAt();
+    setting.meter().time(work.second, Part.CONSUMER, flow.name(), Wait.BATCH, end - began);
+    setting.meter().time(work.second, Part.CONSUMER, flow.name(), Wait.EMIT_TO_SINK, oldest);
     if (outcome == Outcome.FAILED) {
       throw new IllegalStateException("a step of " + flow.name() + " failed");
     }
@@ -114,7 +141,7 @@ final class Batches implements Platform.Subscriber {
       consumed(batch.get(i).partition(), batch.get(i).offset());
       setting.meter().count(event.second(), Count.CONSUMED);
       if (outcome == Outcome.OK) {
-        setting.meter().time(event.second(), Wait.EMIT_TO_SINK, last.end - event.sentAt());
+        setting.meter().time(event.second(), Wait.EMIT_TO_SINK, end - event.sentAt());
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.pmesh.checker.History;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.pipeline.BatchWriter;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Meter;
 import dev.pmesh.tidewell.meter.Wait;
@@ -13,6 +14,7 @@ import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.wire.Outcome;
 import dev.pmesh.tidewell.wire.Reference;
 import dev.pmesh.tidewell.workload.Workload;
+import dev.pmesh.tidewell.workload.Workload.Table;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,27 @@ final class Recorder {
   static final class LastBatch {
     long end;
     volatile double second = -1;
+  }
+
+  /**
+   * Where a batch's rows go, and what each has besides its record. That comes from the whole batch,
+   * but is only for the checker and the draws, and so is kept here where it has no label.
+   */
+  static final class RowsOfBatch {
+    final BatchWriter.Batch rows;
+    final Table table;
+    final long seed;
+    final Object[] more;
+
+    RowsOfBatch(BatchWriter.Batch rows, Table table, long seed, List<Object> more) {
+      this.rows = rows;
+      this.table = table;
+      this.seed = seed;
+      this.more = new Object[more.size()];
+      for (int i = 0; i < this.more.length; i++) {
+        this.more[i] = more.get(i);
+      }
+    }
   }
 
   Recorder(Workload workload, String service, History history, RunClock clock, Meter meter) {

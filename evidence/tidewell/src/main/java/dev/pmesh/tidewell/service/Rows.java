@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.service;
 
 import com.google.common.collect.ObjectArrays;
 import dev.pmesh.checker.Provenance;
+import dev.pmesh.pipeline.BatchWriter;
 import dev.pmesh.pipeline.Row;
 import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.tidewell.meter.Count;
@@ -11,6 +12,7 @@ import dev.pmesh.tidewell.platform.RowLabels;
 import dev.pmesh.tidewell.store.Sql;
 import dev.pmesh.tidewell.traffic.Draws;
 import dev.pmesh.tidewell.traffic.Seeds;
+import dev.pmesh.tidewell.wire.Message;
 import dev.pmesh.tidewell.wire.Outcome;
 import dev.pmesh.tidewell.wire.Payloads;
 import dev.pmesh.tidewell.wire.Truths;
@@ -34,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Reads and writes of rows by key. */
 final class Rows implements Interpreter.Hop {
@@ -42,6 +45,9 @@ final class Rows implements Interpreter.Hop {
   private final Setting setting;
   private final RowLabels labels;
   private final Map<Integer, SqlClient> shards = new HashMap<>();
+
+  /** For consumers, by shard and table. */
+  private final Map<SqlClient, Map<String, BatchWriter>> writers = new HashMap<>();
 
   /** Ids of appended rows start above every member, where no other process is likely to be. */
   private final long firstId = new SecureRandom().nextLong() >>> 3 | 1L << 62;
@@ -60,18 +66,23 @@ final class Rows implements Interpreter.Hop {
             .forEach(shard -> shards.computeIfAbsent(shard, this::connect));
       }
     }
+    for (String name : setting.destinations(Step.Op.WRITE)) {
+      String sql = Sql.withCast(labels.sql(Sql.upsert(table(name))));
+      for (int shard : setting.plan().shardsOf(name)) {
+        SqlClient client = client(shard);
+        writers.computeIfAbsent(client, first -> new HashMap<>()).put(name, client.newWriter(sql));
+      }
+    }
   }
 
   @Override
   public CompletableFuture<Outcome> run(Step step, Work work, long seed) {
-    Table table = Objects.requireNonNull(setting.workload().tables().get(step.to()));
+    Table table = table(step.to());
     List<Integer> members = setting.draws().members(step, work.cause, seed);
     if (members.size() == 1) {
       return runOnShard(step, table, work, seed, members);
     }
-    // In order of key, so that two batches never deadlock.
     return members.stream()
-        .sorted()
         .collect(Collectors.groupingBy(member -> setting.plan().shardOf(table.name(), member)))
         .values()
         .stream()
@@ -119,6 +130,10 @@ final class Rows implements Interpreter.Hop {
     return new Visit(client, table, work, added, from).write(step, seed, members);
   }
 
+  private Table table(String name) {
+    return Objects.requireNonNull(setting.workload().tables().get(name));
+  }
+
   private SqlClient client(int shard) {
     return Objects.requireNonNull(shards.get(shard));
   }
@@ -138,7 +153,7 @@ final class Rows implements Interpreter.Hop {
     CompletableFuture<Outcome> all = Interpreter.DONE;
     for (Step step : setting.ownSteps().toList()) {
       if (step.op() == Step.Op.READ || step.op() == Step.Op.WRITE) {
-        Table table = Objects.requireNonNull(setting.workload().tables().get(step.to()));
+        Table table = table(step.to());
         for (int shard : setting.plan().shardsOf(table.name())) {
           all =
               Interpreter.both(
@@ -217,29 +232,33 @@ final class Rows implements Interpreter.Hop {
             if (block != null) {
               return block.<Provenance>thenCompose(CompletableFuture::failedFuture);
             }
-            if (members.size() == 1) {
-              return client
-                  .update(Sql.withCast(sql), row(step, seed, members.get(0), more))
-                  .thenApply(count -> truth);
-            }
-            return client.withConnection(
-                connection -> {
-                  batch(
-                      connection,
-                      sql,
-                      members.stream().map(member -> row(step, seed, member, more)).toList());
-                  return truth;
-                });
+            Work.Batch batch = work.batch();
+            CompletionStage<?> write =
+                batch != null && step.key() == Step.Key.EACH
+                    ? writeEach(batch, seed, members, more)
+                    : client.update(Sql.withCast(sql), row(step, seed, members.get(0), more));
+            return write.thenApply(done -> truth);
           },
           truth -> written(step, members, truth));
     }
 
+    /** A row is made of its member's record, and of what the checker and the draws need. */
+    private CompletionStage<Void> writeEach(
+        Work.Batch batch, long seed, List<Integer> members, List<Object> more) {
+      BatchWriter.Batch rows =
+          Objects.requireNonNull(Objects.requireNonNull(writers.get(client)).get(table.name()))
+              .newBatch();
+      var target = new Recorder.RowsOfBatch(rows, table, seed, more);
+      for (int member : members) {
+        int record = Objects.requireNonNull(batch.firstOfActor().get(member));
+        batch.input().withRecord(record, target, Rows::addRow);
+      }
+      return batch.input().withNoRecord(rows, BatchWriter.Batch::send);
+    }
+
     private Object[] row(Step step, long seed, int member, List<Object> more) {
-      Object[] first = {
-        step.key() == Step.Key.NEW ? newId() : (long) member,
-        Payloads.filler(Draws.bytes(table.size(), Seeds.mix(seed, member)))
-      };
-      return ObjectArrays.concat(first, more.toArray(), Object.class);
+      long id = step.key() == Step.Key.NEW ? newId() : member;
+      return rowOf(table, id, Seeds.mix(seed, member), more.toArray());
     }
 
     private void written(Step step, List<Integer> members, Provenance truth) {
@@ -321,6 +340,16 @@ final class Rows implements Interpreter.Hop {
         fail(e);
       }
     }
+  }
+
+  private static void addRow(Recorder.RowsOfBatch to, ConsumerRecord<byte[], byte[]> record) {
+    int actor = Message.decode(record.value()).cause().actor();
+    to.rows.add(rowOf(to.table, actor, Seeds.mix(to.seed, actor), to.more));
+  }
+
+  private static Object[] rowOf(Table table, long id, long seed, Object[] more) {
+    Object[] first = {id, Payloads.filler(Draws.bytes(table.size(), seed))};
+    return ObjectArrays.concat(first, more, Object.class);
   }
 
   private static void batch(Connection connection, String sql, List<Object[]> rows)

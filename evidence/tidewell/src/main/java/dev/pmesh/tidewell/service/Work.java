@@ -1,12 +1,14 @@
 package dev.pmesh.tidewell.service;
 
 import dev.pmesh.checker.Provenance;
+import dev.pmesh.tidewell.platform.Input;
 import dev.pmesh.tidewell.platform.Unit;
 import dev.pmesh.tidewell.traffic.Cause;
 import dev.pmesh.tidewell.wire.Message;
 import dev.pmesh.tidewell.wire.Outcome;
 import dev.pmesh.tidewell.wire.Reply;
 import dev.pmesh.tidewell.workload.Step;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One call, batch or query under way, with what it has really read so far. */
@@ -23,6 +25,11 @@ final class Work {
   private volatile boolean audited;
   private volatile boolean degraded;
   private volatile @Nullable RuntimeException block;
+
+  /** A consumer's batch, and each actor's first record in it. */
+  record Batch(Input input, Map<Integer, Integer> firstOfActor) {}
+
+  private @Nullable Batch batch;
 
   Work(Unit unit, Cause cause, double second, long deadline, Provenance truth) {
     this(unit, cause, second, deadline, truth, null);
@@ -46,6 +53,15 @@ final class Work {
   /** The part of this work that runs after a declassification. */
   Work lowered(Unit loweredUnit, Provenance loweredTruth) {
     return new Work(loweredUnit, cause, second, deadline, loweredTruth, this);
+  }
+
+  /** Call it before the first step. */
+  void consumes(Batch input) {
+    batch = input;
+  }
+
+  @Nullable Batch batch() {
+    return outermost.batch;
   }
 
   Provenance truth() {
