@@ -1,6 +1,6 @@
 # Reserves that others co-sign
 
-**Not built yet.** This page has the design and why it was chosen. [cosigners.pml](../evidence/spec/cosigners.pml) checks its safety.
+This page has the design of [panels](../docs/fence.md#rule-10-panels), why it was chosen, and what building it showed. [cosigners.pml](../evidence/spec/cosigners.pml) checks its safety.
 
 ## The problem
 
@@ -64,13 +64,38 @@ The model holds in 10.6 million states, with two panels of three that overlap. W
 5. A fence passes a reserve once panel − quorum + 1 of its signers are clear (`BLOCKING`).
 6. A new panel is a new reserve, given only for the newest edition. The old one counts until the enforcer has dropped it, after its last slice has ended (`CURRENT`, `OLD_PANEL`, `DRAINED_DROP`).
 
-## What building it must settle
+## What building it had to settle
 
 Neither the model nor the comparison covers these.
 
-- **Editions pass between services.** A service's key must not be able to loosen a policy, so the roots must sign each edition, and an enforcer must keep the last few seconds of deltas. Signatures need positions too (rule 9), and a restore voids panels.
-- **Enforcers must listen,** which they do not today. A firewall would take the 75 s away in silence. So name only signers that the enforcer has reached, and with too few give a reserve with no panel, and say so in `status`.
-- **Copies of the registry** ride on the reserve, and `HeldReserve.covers` must then end with the slice.
-- **Wills** are needless only where a panel lies on other machines. A small cluster has none, and without wills its crashed service would hold a fence for 90 s where it now takes 4.5.
-- **A machine that reaches its signers but no warden** makes each fence wait a slice, until its reserve ends.
-- **Reserves from before the upgrade** have no panel, so the first fence waits them out.
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| Who signs an edition that passes between services | The warden that sends it, with its certificate's key, once for all its enforcers. That is the trust which its connection has already, and a revocation ends both. | The roots. A warden encodes its own deltas, so the roots' signature would not fit those, and a key in their state could never be revoked. |
+| What a signer keeps | The signed directory, and up to 128 updates in 1 MB, of at most 256 KB each | The last few seconds: an outage needs the last editions for as long as it lasts |
+| How a signer says that it is clear | In a field of its own | Delaying its usual report. One enforcer that draws a slice while it changes wardens would then hold up fences for 3 s after it is back. |
+| Who proposes signers | The roots' state machine, in the receipt. It has all enforcers, and sees who stops renewing. | Wardens, which each see only some |
+| Signers that are unreachable | The enforcer greets all six before it asks for the panel, and keeps the connections. An outage then needs no handshake. | Connecting when the outage comes: 10,800 handshakes in one second on 1,800 instances |
+| How small a cluster | Up to three signers on one machine, so three machines do | Six machines |
+| Two availability zones | Half the panel at home, so either outlives the other's loss together with the control plane. A fence then waits out a lost zone. | All six in the other, which stops the survivors |
+| Positions | A signature counts only if the asker's history has both the signer's position and its own. After a restore, fences wait out all reserves, as before. | |
+| Copies of the registry | An announcement still waits for the holder itself, so copies may last as long as the reserve | Ending them with the slice. In calm times they rest on grants, which carry no announcement, so signers cannot vouch for them. |
+| Wills | Kept, for small clusters and for announcements | Deleting them |
+| The upgrade | Panels wait for version 2 of the format `leases`. A reserve from before is one with no panel. | |
+
+**A trap that the model cannot have.** The model's signers stay clear for ever, but the log forgets a signer 90 s after it has gone. A holder's floor could so fall, and a lagging holder would then have got a new panel although a fence had passed it.
+So an entry keeps what its panels have shown. That mark must go when a panel is added: four signers that have left are clear for all editions, and would have made every later fence skip the holder.
+
+**Renewals.** Without slices in calm times, a transfer has only what is left of a grant. Two lines that each renewed every 2 s could leave 1.2 s. They now take turns, so the same messages leave at least 2.4 s, and one timer serves both lines, their review and the slices.
+
+## Results
+
+On real processes (`PanelTest`: nine enforcers, three zones, nftables, a machine at six times its cores), a withdrawal was acknowledged after:
+
+| Cut off | Seconds |
+| --- | --- |
+| A zone, from the wardens only. It went on working, and obeyed the withdrawal. | 3.8 |
+| An enforcer with two of its signers | 3.7 |
+| A zone | 3.8 |
+| An enforcer with three of its signers | Not before the cut was healed |
+
+The simulation runs the production code. With four editions a second, it requires 6 s after the loss of an instance, a machine or a zone's enforcers. It requires 75 s of work after the control nodes have died within 2 s, with or without a zone.

@@ -1,5 +1,5 @@
 /*
- * Co-signed reserves, a design that the code does not have yet (journal/cosigned-reserves.md).
+ * Rule 10: reserves that a panel co-signs (journal/cosigned-reserves.md).
  *
  * An enforcer draws on a reserve only in slices that QUORUM of its panel have signed. A signature is
  * a grant, whose floor is the signer's version. A fence need not wait for the reserve once so many

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.pmesh.simulation.audit.AuditScenario;
 import dev.pmesh.simulation.fence.FenceScenario;
 import dev.pmesh.simulation.fence.FenceScenario.Kind;
+import dev.pmesh.simulation.fence.LossScenario;
 import dev.pmesh.simulation.world.Mark;
 import dev.pmesh.simulation.world.World;
 import java.util.ArrayList;
@@ -18,7 +19,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs seeds. Each one runs the audit, and the fence in four settings. */
+/**
+ * Runs seeds. Each one runs the audit, and the fence in four settings. Most add one with panels.
+ */
 public final class Simulation {
   private static final int ROUND = 50;
 
@@ -36,6 +39,15 @@ public final class Simulation {
           world -> new AuditScenario(world).run(),
           world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), Kind.CHOICES).run(),
           world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), Kind.LOSSES).run());
+
+  /** These have three times the enforcers, so seeds take turns at them, or at neither. */
+  private static final List<Consumer<World>> WITH_PANELS =
+      List.of(
+          world -> new LossScenario(world).run(),
+          world -> FenceScenario.withPanels(world).run(),
+          world -> FenceScenario.withPanels(world).run());
+
+  private static final int TURNS = 5;
 
   private Simulation() {}
 
@@ -55,7 +67,9 @@ public final class Simulation {
 
   static List<World.Result> run(long seed, @Nullable Consumer<String> trace) {
     List<World.Result> results = new ArrayList<>();
-    for (Consumer<World> scenario : SCENARIOS) {
+    List<Consumer<World>> scenarios = new ArrayList<>(SCENARIOS);
+    WITH_PANELS.stream().skip(seed % TURNS).limit(1).forEach(scenarios::add);
+    for (Consumer<World> scenario : scenarios) {
       World world = new World(seed, trace);
       try {
         scenario.accept(world);

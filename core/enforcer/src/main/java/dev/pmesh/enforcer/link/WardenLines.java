@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer.link;
 
+import com.google.common.collect.Comparators;
 import dev.pmesh.protocol.internal.link.LeaseLine;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import java.time.Duration;
@@ -8,11 +9,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps an enforcer's two lease lines on wardens that serve it. Runs on its lease thread. */
+/**
+ * Keeps an enforcer's two lease lines on wardens that serve it. Runs on its lease thread, whose one
+ * timer it is.
+ */
 final class WardenLines {
   private static final int LINES = 2;
 
   private static final Duration REVIEW = Duration.ofSeconds(1);
+  private static final int RENEWALS_A_TERM = 4;
   private static final Duration FROZEN = Duration.ofSeconds(15);
   private static final Duration BARREN = Duration.ofSeconds(3);
   private static final int LONGEST_ROAMING_GAP = 32;
@@ -29,6 +34,9 @@ final class WardenLines {
   private final Backoff backoff = new Backoff();
   private volatile List<String> answering = List.of();
   private volatile boolean paired;
+  private long renewedNanos = System.nanoTime();
+  private long reviewedNanos = renewedNanos;
+  private int turn;
   private int resting;
   private int shortReviews;
   private long dialledNanos;
@@ -39,7 +47,38 @@ final class WardenLines {
     this.origin = origin;
     this.choice = choice;
     this.onAllFailing = onAllFailing;
-    origin.thread().repeat(() -> LeaseThread.jitter(REVIEW), () -> running, this::review);
+    origin.thread().repeat(this::untilTick, () -> running, this::tick);
+  }
+
+  /** A little uneven, so that holders that started together drift apart. */
+  private Duration untilTick() {
+    Duration period = Comparators.min(REVIEW, origin.term().dividedBy(RENEWALS_A_TERM));
+    Duration uneven = paired ? period.dividedBy(5) : period;
+    return period.minus(uneven).plus(LeaseThread.jitter(uneven));
+  }
+
+  private void tick() {
+    long now = System.nanoTime();
+    long halfAReview = REVIEW.toNanos() / 2;
+    if (now - reviewedNanos >= halfAReview) {
+      reviewedNanos = now;
+      review();
+    }
+    origin.holder().tick();
+    if (now - renewedNanos >= origin.term().toNanos() / RENEWALS_A_TERM - halfAReview) {
+      renewedNanos = now;
+      renewInTurn();
+    }
+  }
+
+  /** With a reserve, one line's grant will do while that line serves. */
+  private void renewInTurn() {
+    List<LeaseLine> due = List.copyOf(lines);
+    turn = (turn + 1) % Math.max(1, due.size());
+    if (origin.holder().mayRenewSeldom() && due.stream().allMatch(LeaseLine::generous)) {
+      due = due.stream().skip(turn).limit(1).toList();
+    }
+    due.forEach(LeaseLine::renewOrGiveUp);
   }
 
   /** Dials until there are two lines, as soon as there are wardens to dial. */
@@ -66,6 +105,7 @@ final class WardenLines {
 
   void renew() {
     lines.forEach(LeaseLine::renew);
+    origin.holder().tick();
   }
 
   /** Completes once the wardens have read all that was sent, or have had a second to. */

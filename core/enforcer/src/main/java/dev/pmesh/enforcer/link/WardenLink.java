@@ -2,6 +2,7 @@ package dev.pmesh.enforcer.link;
 
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Leaseholder;
@@ -14,16 +15,17 @@ import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.admin.Outset;
 import dev.pmesh.protocol.internal.lease.Drift;
-import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Holder;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Failover;
 import dev.pmesh.protocol.internal.link.LeaseLine;
 import dev.pmesh.protocol.internal.link.LeaseThread;
+import dev.pmesh.protocol.internal.link.PanelLinks;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
 import dev.pmesh.protocol.internal.link.Revoked;
+import dev.pmesh.protocol.internal.link.Site;
 import dev.pmesh.protocol.internal.will.Undertaker;
 import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
@@ -35,7 +37,9 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class WardenLink implements ControlLink {
   private static final Duration BETWEEN_EARLY_RENEWALS = Duration.ofMillis(500);
 
-  private static final Duration BETWEEN_SLICES = Duration.ofNanos(HeldReserve.SLICE_NANOS / 6);
+  private static final Duration WHILE_SIGNATURES_RUN = Duration.ofMillis(50);
 
   /** Outlasts an election among the roots. See journal/peer-memory.md before you change it. */
   private static final Duration PEER_NOTICE = Duration.ofSeconds(2);
@@ -63,6 +67,7 @@ public final class WardenLink implements ControlLink {
   private final RemoteRegistry registry;
   private final Holder holder;
   private final Wills wills;
+  private final Optional<PanelLinks> panel;
   private final Discovery discovery;
   private final WardenLines lines;
   private @Nullable Leaseholder enforcer;
@@ -71,10 +76,14 @@ public final class WardenLink implements ControlLink {
   private volatile Lease lease = new Lease(Position.getDefaultInstance(), HolderClock.nanos());
   private long revision;
   private volatile boolean everObserved;
-  private boolean running = true;
 
   /** {@code seeds} are the {@code host:port} of some control nodes. */
   public WardenLink(Credentials credentials, List<String> seeds) {
+    this(credentials, seeds, System.getenv());
+  }
+
+  /** As above, where the environment declares this instance's machine and availability zone. */
+  public WardenLink(Credentials credentials, List<String> seeds, Map<String, String> environment) {
     Preconditions.checkArgument(!seeds.isEmpty(), "no control node's address was given");
     for (String seed : seeds) {
       Preconditions.checkArgument(HostAndPort.fromString(seed).hasPort(), "%s has no port", seed);
@@ -83,6 +92,9 @@ public final class WardenLink implements ControlLink {
     channels = new Channels(credentials);
 
     holder = new Holder(incarnation, HolderClock::nanos, Holder.Quorum.ANY_WARDEN, new Relay());
+    panel =
+        Site.declaredIn(environment)
+            .map(site -> new PanelLinks(holder, site, seeds, credentials, thread));
     leaseChannels = thread.channels(credentials);
     var client = new RegistryClient(new Failover(leaseChannels, choice::addresses));
     var forLists = new RegistryClient(new Failover(channels, choice::addresses));
@@ -107,7 +119,6 @@ public final class WardenLink implements ControlLink {
           enforcer = leaseholder;
           discovery.start();
         });
-    thread.repeat(() -> BETWEEN_SLICES, () -> running, holder::extend);
   }
 
   @Override
@@ -182,15 +193,12 @@ public final class WardenLink implements ControlLink {
   public void close() {
     wills.close();
     channels.close();
-    thread
-        .ask(
-            () -> {
-              running = false;
-              discovery.stop();
-              holder.release();
-              return lines.finish();
-            })
-        .join();
+    panel.ifPresent(PanelLinks::close);
+    thread.await(discovery::stop);
+    while (!thread.ask(holder::release)) {
+      Uninterruptibles.sleepUninterruptibly(WHILE_SIGNATURES_RUN);
+    }
+    thread.ask(lines::finish).join();
     leaseChannels.close();
   }
 

@@ -10,6 +10,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextServerCredentials;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
+import io.grpc.netty.shaded.io.netty.bootstrap.ServerBootstrap;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.DefaultMessageSizeEstimator;
@@ -42,6 +43,11 @@ public final class GrpcTls {
   /** As above, for the mesh's own connections that are not gRPC's. */
   public static Bootstrap own(Bootstrap bootstrap) {
     return bootstrap.option(ChannelOption.MESSAGE_SIZE_ESTIMATOR, OWN);
+  }
+
+  /** As above, for those that it accepts. */
+  public static ServerBootstrap own(ServerBootstrap bootstrap) {
+    return bootstrap.childOption(ChannelOption.MESSAGE_SIZE_ESTIMATOR, OWN);
   }
 
   public static boolean isOwn(Channel socket) {

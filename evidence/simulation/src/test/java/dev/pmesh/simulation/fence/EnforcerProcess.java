@@ -32,6 +32,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
       new Holder(incarnation, clock::read, Holder.Quorum.ANY_WARDEN, this);
   private final List<Flight> flights = new ArrayList<>();
   private final Set<Revocation> obeyed = new HashSet<>();
+  private final @Nullable PeerLinks links;
   private Policy policy = Policy.EMPTY;
   private long deadline;
   private long deliveredUnder;
@@ -41,6 +42,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
 
   EnforcerProcess(Mesh mesh, String address) {
     super(mesh, address);
+    links = mesh.hasPanels() ? new PeerLinks(this, holder) : null;
   }
 
   @Override
@@ -52,8 +54,41 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     every(mesh.term / 3, () -> begin(world.random().nextInt(Policies.FLOWS)));
     if (mesh.reserving.isOn()) {
       mesh.reserving.born(this);
-      every(HeldReserve.SLICE_NANOS / 6, holder::extend);
+      every(HeldReserve.SLICE_NANOS / 6, this::tick);
       every(3 * mesh.term, this::copy);
+    }
+  }
+
+  private void tick() {
+    holder.tick();
+    if (exit != null && links != null) {
+      report();
+    }
+  }
+
+  boolean hasLease() {
+    return deadline - clock.read() > 0;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  PeerLinks links() {
+    return links;
+  }
+
+  /** Whether it is still in its reserve's time, and lacks an edition. */
+  boolean isPassed(long edition) {
+    return alive()
+        && policy.edition() < edition
+        && copiedAt != null
+        && holder.reserve().covers(Reserving.KEY, copiedAt);
+  }
+
+  void died() {
+    if (links != null) {
+      links.hangUp(incarnation);
     }
   }
 
@@ -115,6 +150,9 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
   public void hold(Policy held, long deadlineNanos) {
     policy = held;
     deadline = deadlineNanos;
+    if (links != null && policy.edition() < mesh.checker.acknowledged()) {
+      after(0, this::deliverAll);
+    }
   }
 
   @Override
@@ -191,7 +229,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
       mesh.undertakings.delivered(this, obeyed);
     }
     if (holder.reserve().isDrawnOn()) {
-      mark(Mark.DELIVERY_ON_RESERVE);
+      mark(links == null ? Mark.DELIVERY_ON_RESERVE : Mark.DELIVERY_ON_SLICE);
     }
     deliveredUnder = Math.max(deliveredUnder, flight.version);
     return true;
@@ -205,8 +243,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     if (isDrained()) {
       holder.drained(policy.edition());
     }
-    if (exit != null && flights.isEmpty()) {
-      holder.release();
+    if (exit != null && flights.isEmpty() && holder.release()) {
       mark(Mark.ENFORCER_LEFT);
       exit.run();
     }

@@ -38,15 +38,28 @@ public final class FenceScenario {
   private boolean changing = true;
 
   public FenceScenario(World world, int termsOfReserve, Kind kind) {
-    this.world = world;
-    mesh = new Mesh(world, termsOfReserve, kind);
+    this(new Mesh(world, termsOfReserve, kind));
+  }
+
+  private FenceScenario(Mesh mesh) {
+    this.mesh = mesh;
+    world = mesh.world;
     network = mesh.network;
+  }
+
+  /** With enforcers that sign each other's slices. */
+  public static FenceScenario withPanels(World world) {
+    long term = world.pick(List.of(2, 4)) * World.SECOND;
+    Kind kind = world.pick(List.of(Kind.values()));
+    Mesh mesh = new Mesh(world, term, 12, kind, world.pick(List.of(3, 9)));
+    mesh.bulky = world.chance(0.3);
+    return new FenceScenario(mesh);
   }
 
   public void run() {
     changePolicy();
     // Most runs start well, and the others meet faults at the very first founding.
-    world.run(world.chance(0.9) ? 2 * mesh.term : 0);
+    world.run(world.chance(0.9) ? (mesh.hasPanels() ? 6 : 2) * mesh.term : 0);
     chaos().rage(TERMS_OF_FAULTS);
     changing = false;
     if (mesh.zombie != null) {
@@ -128,6 +141,16 @@ public final class FenceScenario {
       chaos.ambush(Mark.COMMIT, this::bringBackTheDiskThatLeft);
       chaos.ambush(Mark.PARTITION, mesh.reserving::announce);
     }
+    if (mesh.hasPanels()) {
+      chaos.sometimes(this::strandWithSigners);
+      chaos.sometimes(this::strandWithSigners);
+      chaos.sometimes(this::cutFromWardens);
+      chaos.sometimes(this::freezeAmidSlices);
+      for (Mark newPanel : List.of(Mark.PANEL_WANTED, Mark.PANEL_REPLACED)) {
+        chaos.ambush(newPanel, this::strandAmidChangeOfPanel);
+      }
+      chaos.ambush(Mark.EDITION_HANDED_OVER, () -> leave(world.pick(mesh.enforcers)));
+    }
     return chaos;
   }
 
@@ -195,6 +218,56 @@ public final class FenceScenario {
     network.isolate(
         world.between(mesh.term, 10 * mesh.term), Set.of(world.pick(mesh.enforcers).name()));
     change();
+  }
+
+  /** Cuts off an enforcer with some of its panel. They may be a quorum, or become none. */
+  private void strandWithSigners() {
+    EnforcerProcess enforcer = world.pick(mesh.enforcers).node();
+    Set<String> side = new HashSet<>(Set.of(enforcer.address()));
+    mesh.reserving.signersOf(enforcer).stream().filter(s -> world.chance(0.45)).forEach(side::add);
+    network.isolate(world.between(mesh.term, 6 * mesh.term), side);
+    world.after(world.between(0, 2 * mesh.term), this::change);
+  }
+
+  /** The roots have its new panel, and it may or may not hear so. */
+  private void strandAmidChangeOfPanel() {
+    Set<String> side = new HashSet<>(mesh.reserving.lastToChange);
+    world.after(
+        world.anyScale(MILLI, mesh.term / 4),
+        () -> {
+          network.isolate(3 * mesh.term, side);
+          change();
+        });
+  }
+
+  /** Signatures that are on their way reach it only when it wakes, after a fence. */
+  private void freezeAmidSlices() {
+    EnforcerProcess enforcer = world.pick(mesh.enforcers).node();
+    String name = enforcer.address();
+    network.cut(6 * mesh.term, (from, to) -> to.equals(name) && from.startsWith("warden"));
+    world.after(mesh.term, () -> enforcer.links().afterNextAsk(() -> freeze(enforcer)));
+  }
+
+  private void freeze(EnforcerProcess enforcer) {
+    if (changing && enforcer.alive() && !enforcer.frozen()) {
+      enforcer.pause(world.between(mesh.term, 3 * mesh.term));
+      world.after(mesh.term / 10, this::change);
+    }
+  }
+
+  /** An enforcer hears only its peers, and then perhaps not even those. */
+  private void cutFromWardens() {
+    String name = world.pick(mesh.enforcers).name();
+    long length = world.between(2 * mesh.term, 6 * mesh.term);
+    network.cut(length, (from, to) -> to.equals(name) && from.startsWith("warden"));
+    world.after(
+        world.between(mesh.term, length),
+        () -> {
+          if (world.chance(0.5)) {
+            network.isolate(2 * mesh.term, Set.of(name));
+          }
+          change();
+        });
   }
 
   /** The promise holds for one bad disk at a time, and a zombie's disk is one. */

@@ -3,6 +3,7 @@ package dev.pmesh.simulation.fence;
 import static dev.pmesh.simulation.world.World.SECOND;
 
 import dev.pmesh.protocol.wire.Seat;
+import dev.pmesh.protocol.wire.Signer;
 import dev.pmesh.simulation.world.Mark;
 import dev.pmesh.simulation.world.Network;
 import dev.pmesh.simulation.world.Post;
@@ -17,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The processes of one run, and the disks that outlive them. */
 final class Mesh {
+  private static final int LISTENERS = 9;
+  private static final int ZONES = 3;
+
   final World world;
   final long term;
   final int size;
+  private final int machines;
 
   /** Whether most changes are members' choices. */
   final boolean consenting;
@@ -45,6 +50,9 @@ final class Mesh {
   /** A root's earlier process, still running although another was started in its place. */
   @Nullable RootProcess zombie;
 
+  /** Whether editions are too large to be handed over. */
+  boolean bulky;
+
   String lastFounder = "";
   final Restore restore = new Restore(this);
 
@@ -52,10 +60,16 @@ final class Mesh {
   long proposed;
 
   Mesh(World world, int termsOfReserve, FenceScenario.Kind kind) {
+    this(world, world.pick(List.of(1, 2, 5)) * SECOND, termsOfReserve, kind, 0);
+  }
+
+  /** With {@code machines} above zero, enforcers listen, and are spread over so many. */
+  Mesh(World world, long term, int termsOfReserve, FenceScenario.Kind kind, int machines) {
+    this.machines = machines;
+    this.term = term;
     consenting = kind != FenceScenario.Kind.POLICIES;
     witnessed = kind == FenceScenario.Kind.LOSSES;
     this.world = world;
-    term = world.pick(List.of(1, 2, 5)) * SECOND;
     network = new Network(world, term);
     checker = new FenceChecker(world);
     reserving = new Reserving(this, termsOfReserve);
@@ -70,6 +84,23 @@ final class Mesh {
       wardens.add(new Post<>(world, "warden" + i, at -> new WardenProcess(this, at)));
       enforcers.add(new Post<>(world, "enforcer" + i, at -> new EnforcerProcess(this, at)));
     }
+    for (int i = 4; hasPanels() && i <= LISTENERS; i++) {
+      enforcers.add(new Post<>(world, "enforcer" + i, at -> new EnforcerProcess(this, at)));
+    }
+  }
+
+  boolean hasPanels() {
+    return machines > 0;
+  }
+
+  /** Of an enforcer or a control node, by the digit that ends its name. */
+  Signer site(String name) {
+    int number = Character.getNumericValue(name.charAt(name.length() - 1));
+    return Signer.newBuilder()
+        .setAddress(name)
+        .setMachine("machine" + number % machines)
+        .setZone("zone" + number % ZONES)
+        .build();
   }
 
   Post<RootProcess> root(String name) {
@@ -98,6 +129,9 @@ final class Mesh {
     if (checker.acknowledge(root, version)) {
       enforcers.forEach(post -> post.node().deliverAll());
       reserving.deliverForTheDead();
+      if (hasPanels() && enforcers.stream().anyMatch(post -> post.node().isPassed(version))) {
+        root.mark(Mark.FENCE_PASSED_BY_PANEL);
+      }
     }
   }
 

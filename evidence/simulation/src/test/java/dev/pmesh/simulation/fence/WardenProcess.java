@@ -20,6 +20,7 @@ final class WardenProcess extends HolderProcess {
 
   @Override
   protected void start() {
+    warden.signWith(PeerLinks.NOTARY);
     if (mesh.witnessed) {
       new Testimony(mesh, this, warden).start();
     }

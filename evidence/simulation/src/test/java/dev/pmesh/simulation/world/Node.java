@@ -107,7 +107,7 @@ public abstract class Node {
     }
   }
 
-  final boolean frozen() {
+  public final boolean frozen() {
     return world.now() < frozenUntil;
   }
 
@@ -119,7 +119,7 @@ public abstract class Node {
     return Math.max(world.now(), stalledUntil);
   }
 
-  final void pause(long nanos) {
+  public final void pause(long nanos) {
     frozenUntil = world.now() + nanos;
     mark(Mark.PAUSE);
   }

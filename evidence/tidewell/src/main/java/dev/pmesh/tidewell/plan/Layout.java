@@ -109,6 +109,23 @@ public final class Layout {
     return new InetSocketAddress(shape.hosts().get(0), shape.firstPort() + PORT_GAP);
   }
 
+  /**
+   * The wrapper with which an instance declares where it runs. Machines go to three availability
+   * zones in turn, as replicas do. On one machine nobody could sign for another.
+   */
+  public List<String> declaring(Spot spot) {
+    if (shape.hosts().size() == 1 || shape.firstPort() == 0) {
+      return List.of();
+    }
+    int port = spot.ports().get(0) + portsUsed.getOrDefault(spot.host(), 0);
+    return List.of(
+        "env",
+        "PMESH_MACHINE=machine" + spot.host(),
+        "PMESH_AVAILABILITY_ZONE=zone" + spot.host() % 3,
+        "PMESH_PANEL_HOST=" + hostName(spot),
+        "PMESH_PANEL_PORTS=" + port);
+  }
+
   public String hostName(Spot spot) {
     return shape.hosts().get(spot.host());
   }

@@ -122,7 +122,7 @@ final class Processes {
               engine ? EngineMain.class : ServiceMain.class,
               here.size() > CROWDED,
               args);
-      started.add(add(spot, Child.start(rig.fit(spot, launch))));
+      started.add(add(spot, Child.start(rig.fit(spot, launch.through(layout.declaring(spot))))));
     }
     started.forEach(this::awaitReady);
   }

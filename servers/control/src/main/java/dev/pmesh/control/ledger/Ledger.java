@@ -24,6 +24,7 @@ import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NewVersion;
 import dev.pmesh.protocol.wire.NewVersionOrBuilder;
 import dev.pmesh.protocol.wire.Outcome;
+import dev.pmesh.protocol.wire.PanelCensus;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Reader;
@@ -219,6 +220,10 @@ public final class Ledger {
   /** The reserves that hold up the fence of the current version. */
   public synchronized List<LeaseInfo> laggingReserves() {
     return reserves.below(inForce().edition());
+  }
+
+  public synchronized PanelCensus panels() {
+    return reserves.census(view.directory.getReserveMillis());
   }
 
   public synchronized List<Reader> reserveHolders() {

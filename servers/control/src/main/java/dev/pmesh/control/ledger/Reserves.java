@@ -1,17 +1,27 @@
 package dev.pmesh.control.ledger;
 
+import dev.pmesh.protocol.internal.lease.Panels;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.protocol.wire.LeaseInfo;
+import dev.pmesh.protocol.wire.Panel;
+import dev.pmesh.protocol.wire.PanelCensus;
+import dev.pmesh.protocol.wire.PanelRequest;
 import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.ReserveEntry;
 import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.protocol.wire.Signer;
 import dev.pmesh.protocol.wire.Tick;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rule 8: the enforcers that hold a reserve. Unlike a grantor's book, this outlives every control
@@ -22,6 +32,7 @@ final class Reserves {
   private static final long FORGOTTEN = 0;
 
   private static final long DEPARTED = Long.MAX_VALUE;
+  private static final List<Panel> ALONE = List.of(Panel.getDefaultInstance());
 
   /** The first tick after an entry may have been timed before it, and the second starts there. */
   private static final int EARLY_TICKS = 2;
@@ -61,17 +72,30 @@ final class Reserves {
       }
     }
     Receipt.Builder receipt = Receipt.newBuilder();
+    List<Filing.Report> seeking = new ArrayList<>();
     for (Filing.Report report : filing.getReportsList()) {
       ReserveEntry.Builder entry = entries.get(report.getHolder());
+      Panel wanted = report.getPanel().getWanted();
+      // Rule 10: a fence may have passed the holder by its panels, which another must not undo.
       boolean catchingUp =
-          entry != null && entry.getFloor() < report.getDrained() && report.getDrained() < version;
+          entry != null
+              && entry.getFloor() < report.getDrained()
+              && report.getDrained() < version
+              && (panels(entry).contains(wanted) || report.getDrained() >= floor(entry));
       if (report.hasName()
           && (report.getDrained() == version || catchingUp)
           && report.getHeard() == directory.getAnnouncement()) {
         if (catchingUp) {
           receipt.addCatchingUp(report.getHolder());
         }
+        List<Panel> panels = entry == null ? List.of() : panels(entry);
         entry = entry == null ? ReserveEntry.newBuilder().setHolder(report.getHolder()) : entry;
+        if (report.hasPanel()) {
+          Signer.Builder signer = report.getPanel().getSelf().toBuilder();
+          entry.setSigner(signer.setHolder(report.getHolder()).setName(report.getName()));
+          seeking.add(report);
+        }
+        replacePanels(entry, panels, report.getPanel());
         entry.setName(report.getName()).setFollows(entry.getFollows() | report.getFollows());
         if (!report.getFormats().isEmpty()) {
           // A warden of an earlier build passes none on, and a process never changes its build.
@@ -82,7 +106,13 @@ final class Reserves {
       if (entry != null && report.getHolder() != FORGOTTEN) {
         entry.setFloor(Math.max(entry.getFloor(), report.getDrained()));
         entry.setHeard(Math.max(entry.getHeard(), report.getHeard()));
+        entry.setClear(Math.max(entry.getClear(), report.getClear()));
       }
+    }
+    PanelChoice choice =
+        new PanelChoice(holder -> signer(entries.get(holder), millis), () -> signers(millis));
+    for (Filing.Report report : seeking) {
+      choice.offer(report.getPanel()).ifPresent(o -> receipt.putOffers(report.getHolder(), o));
     }
     return receipt
         .setVersion(version)
@@ -105,7 +135,12 @@ final class Reserves {
         entry.setLeftNanos(entry.getLeftNanos() - passed);
       }
     }
-    entries.values().removeIf(entry -> entry.getLeftNanos() <= 0);
+    if (entries.values().stream().anyMatch(entry -> entry.getLeftNanos() <= 0)) {
+      entries.values().stream()
+          .filter(entry -> entry.getPanelsCount() > 0)
+          .forEach(entry -> entry.setPassed(floor(entry)));
+      entries.values().removeIf(entry -> entry.getLeftNanos() <= 0);
+    }
   }
 
   long clockNanos() {
@@ -116,10 +151,15 @@ final class Reserves {
     return entries.isEmpty();
   }
 
-  /** The newest version, up to the current one, that all holders have drained. */
+  /** The newest version, up to the current one, below which no reserve can be drawn on. */
   long clear(long version) {
     if (clear != version) {
-      clear = entries.values().stream().mapToLong(e -> e.getFloor()).reduce(version, Math::min);
+      clear = version;
+      for (ReserveEntry.Builder entry : entries.values()) {
+        if (entry.getFloor() < clear) {
+          clear = Math.min(clear, floor(entry));
+        }
+      }
     }
     return clear;
   }
@@ -134,13 +174,13 @@ final class Reserves {
 
   List<LeaseInfo> below(long version) {
     return entries.values().stream()
-        .filter(entry -> entry.getFloor() < version)
+        .filter(entry -> entry.getFloor() < version && floor(entry) < version)
         .map(
             entry ->
                 LeaseInfo.newBuilder()
                     .setHolder(entry.getName())
                     .setIncarnation(entry.getHolder())
-                    .setFloor(entry.getFloor())
+                    .setFloor(floor(entry))
                     .setExpiresInMillis(TimeUnit.NANOSECONDS.toMillis(entry.getLeftNanos()))
                     .setReserve(true)
                     .build())
@@ -154,6 +194,91 @@ final class Reserves {
         .map(e -> Reader.newBuilder().setName(e.getName()).setFormats(e.getFormats()).build())
         .distinct()
         .toList();
+  }
+
+  PanelCensus census(long millis) {
+    PanelCensus.Builder census = PanelCensus.newBuilder();
+    for (ReserveEntry.Builder entry : entries.values()) {
+      if (entry.getHolder() == FORGOTTEN || !isLiving(entry, millis)) {
+        continue;
+      }
+      String zone = entry.getSigner().getZone();
+      if (!entry.hasSigner()) {
+        census.setUndeclared(census.getUndeclared() + 1);
+      } else if (!canBlock(entry, millis, signer -> true)) {
+        census.setUnsigned(census.getUnsigned() + 1);
+      } else if (zone.isEmpty() || !canBlock(entry, millis, s -> !s.getZone().equals(zone))) {
+        census.setMachine(census.getMachine() + 1);
+      } else {
+        census.setZone(census.getZone() + 1);
+      }
+    }
+    return census.build();
+  }
+
+  /** Whether such signers are enough to let a fence pass the entry. */
+  private boolean canBlock(ReserveEntry.Builder entry, long millis, Predicate<Signer> left) {
+    return panels(entry).stream()
+        .allMatch(
+            panel ->
+                panel.getSignersList().stream()
+                        .map(holder -> signer(entries.get(holder), millis))
+                        .filter(signer -> signer != null && left.test(signer))
+                        .count()
+                    >= Panels.BLOCKING);
+  }
+
+  /** Rule 10: the holder has drained this version, or gets no slice for an older one. */
+  private long floor(ReserveEntry.Builder entry) {
+    long blocked = panels(entry).stream().mapToLong(this::blocked).min().orElseThrow();
+    return Math.max(Math.max(entry.getFloor(), entry.getPassed()), blocked);
+  }
+
+  /** The newest version that so many signers are clear for that the rest are no quorum. */
+  private long blocked(Panel panel) {
+    if (panel.getSignersCount() != Panels.SIZE) {
+      return 0;
+    }
+    return panel.getSignersList().stream()
+        .map(entries::get)
+        .mapToLong(s -> s == null ? 0 : s.getFloor() == DEPARTED ? DEPARTED : s.getClear())
+        .sorted()
+        .toArray()[Panels.SIZE - Panels.BLOCKING];
+  }
+
+  private static List<Panel> panels(ReserveEntry.Builder entry) {
+    return entry.getPanelsCount() == 0 ? ALONE : entry.getPanelsList();
+  }
+
+  /** The request may be an old one, so it says nothing of later panels than its own. */
+  private static void replacePanels(
+      ReserveEntry.Builder entry, List<Panel> onRecord, PanelRequest request) {
+    Panel wanted = request.getWanted();
+    List<Panel> panels = new ArrayList<>(onRecord);
+    panels.removeIf(
+        panel ->
+            panel.getNumber() < wanted.getNumber()
+                && !request.getKeptList().contains(panel.getNumber()));
+    if (!panels.contains(wanted)) {
+      panels.add(wanted);
+      // It says nothing of this panel. The floor that the holder now reports is as high as needed.
+      entry.clearPassed();
+    }
+    entry.clearPanels().addAllPanels(panels.equals(ALONE) ? List.of() : panels);
+  }
+
+  private Stream<Signer> signers(long millis) {
+    return entries.values().stream().map(entry -> signer(entry, millis)).filter(Objects::nonNull);
+  }
+
+  private static @Nullable Signer signer(ReserveEntry.@Nullable Builder entry, long millis) {
+    return entry != null && entry.hasSigner() && isLiving(entry, millis) ? entry.getSigner() : null;
+  }
+
+  /** A holder renews after a tenth of its reserve, so one that has used up a quarter is silent. */
+  private static boolean isLiving(ReserveEntry.Builder entry, long millis) {
+    return entry.getFloor() != DEPARTED
+        && entry.getLeftNanos() > TimeUnit.MILLISECONDS.toNanos(millis) / 4 * 3;
   }
 
   void save(RootState.Builder state) {

@@ -27,6 +27,7 @@ import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.GrantorStatus;
 import dev.pmesh.protocol.wire.LeaseInfo;
+import dev.pmesh.protocol.wire.PanelCensus;
 import dev.pmesh.protocol.wire.ProbeRequest;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.Seat;
@@ -149,6 +150,7 @@ public final class RootNode implements Closeable {
     List<LeaseInfo> reserves = current.ledger().map(Ledger::laggingReserves).orElse(List.of());
     return grants.toBuilder()
         .addAllLagging(Iterables.limit(reserves, Grantor.LAGGARDS_LISTED))
+        .setPanels(current.ledger().map(Ledger::panels).orElseGet(PanelCensus::getDefaultInstance))
         .setLaggingTotal(grants.getLaggingTotal() + reserves.size())
         .build();
   }

@@ -9,6 +9,7 @@ import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.internal.lease.Warden;
+import dev.pmesh.protocol.internal.link.CertificateNotary;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Failover;
@@ -111,6 +112,7 @@ public final class WardenNode implements Closeable {
             warden.holder(), thread, thread.channels(credentials), LeaseLine.Level.ROOT);
     this.roots = new Failover(channels, () -> knownRoots().stream().map(this::addressOf).toList());
     this.registry = new RegistryClient(roots);
+    warden.signWith(new CertificateNotary(credentials));
     warden.onDirectory(directory -> Revoked.obey(directory.getRevoked()));
     this.wills = new Wills(registry::file);
   }

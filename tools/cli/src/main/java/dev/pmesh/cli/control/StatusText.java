@@ -7,6 +7,7 @@ import dev.pmesh.protocol.wire.ClusterStatus;
 import dev.pmesh.protocol.wire.GrantorStatus;
 import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.PanelCensus;
 import dev.pmesh.protocol.wire.RootReport;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /** The control plane's status, in words. */
@@ -130,6 +132,7 @@ final class StatusText {
     if (!refusals.isEmpty()) {
       lines.add("\nRefused since the wardens started: " + refusals);
     }
+    lines.addAll(panels(status));
     Set<String> late = new LinkedHashSet<>();
     for (NodeStatus node : status.getNodesList()) {
       for (GrantorStatus grantor : List.of(node.getAsWarden(), node.getAsRoot())) {
@@ -143,6 +146,32 @@ final class StatusText {
       lines.addAll(late);
     }
     return String.join("\n", lines);
+  }
+
+  /** What a fence would wait for if enforcers were lost, by the leader's count. */
+  private static List<String> panels(ClusterStatus status) {
+    PanelCensus census =
+        status.getNodesList().stream()
+            .filter(node -> node.getRoot().getLeader())
+            .map(node -> node.getAsRoot().getPanels())
+            .findFirst()
+            .orElseGet(PanelCensus::getDefaultInstance);
+    List<String> lines = new ArrayList<>();
+    BiConsumer<Integer, String> say =
+        (enforcers, what) -> {
+          if (enforcers > 0) {
+            lines.add("  for %d: %s".formatted(enforcers, what));
+          }
+        };
+    say.accept(census.getZone(), "seconds, even with the whole availability zone");
+    say.accept(census.getMachine(), "seconds, but the whole reserve if the availability zone goes");
+    say.accept(census.getUnsigned(), "the whole reserve, since too few signers are in reach");
+    say.accept(
+        census.getUndeclared(), "the whole reserve, since no panel is set up (PMESH_MACHINE)");
+    if (!lines.isEmpty()) {
+      lines.add(0, "\nIf an enforcer's machine is lost, a fence waits,");
+    }
+    return lines;
   }
 
   static String lease(LeaseInfo lease, String grantor) {

@@ -42,6 +42,17 @@ class StatusTextTest {
     assertThat(StatusText.of(status.build())).contains("is behind with the audit");
   }
 
+  @Test
+  void itSaysForHowManyEnforcersAFenceWouldWaitOutTheReserve() {
+    ClusterStatus.Builder status = withGrants(4_000).toBuilder();
+    assertThat(StatusText.of(status.build())).doesNotContain("a fence waits");
+    status.getNodesBuilder(0).getRootBuilder().setLeader(true);
+    status.getNodesBuilder(0).getAsRootBuilder().getPanelsBuilder().setZone(9).setUnsigned(2);
+    assertThat(StatusText.of(status.build()))
+        .contains("for 9: seconds", "for 2: the whole reserve, since too few signers")
+        .doesNotContain("PMESH_MACHINE");
+  }
+
   private static ClusterStatus withGrants(long... millis) {
     ClusterStatus.Builder status = ClusterStatus.newBuilder().setVersion(2).setFenced(2);
     for (long grant : millis) {

@@ -5,6 +5,7 @@ import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.Reserve;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,12 @@ public final class Clerk {
   private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int LARGEST_BATCH = 2_000;
+
+  /** The roots take 256 KB in one call. */
+  private static final int LARGEST_BATCH_BYTES = 192 << 10;
+
+  /** It goes into the roots' log. No enforcer's is near this. */
+  private static final int LARGEST_PANEL_REQUEST_BYTES = 2_000;
 
   /** Mere renewals wait for company, for this part of a reserve. */
   private static final int ROUNDS_A_RESERVE = 30;
@@ -42,6 +49,8 @@ public final class Clerk {
 
     private boolean hasNews() {
       return latest.getDrained() != filed.getDrained()
+          || latest.getClear() != filed.getClear()
+          || latest.getSerial() != filed.getSerial()
           || latest.getHeard() != filed.getHeard()
           || latest.getFollows() != filed.getFollows();
     }
@@ -64,6 +73,9 @@ public final class Clerk {
   }
 
   void note(Client client, LeaseRequest request) {
+    if (request.getPanel().getSerializedSize() > LARGEST_PANEL_REQUEST_BYTES) {
+      return;
+    }
     client.latest = request;
     if (request.getRelease()) {
       waiting.remove(client);
@@ -93,16 +105,26 @@ public final class Clerk {
 
   private void send(boolean granting) {
     Filing.Builder filing = Filing.newBuilder().addAllDeparted(departed);
-    List<Client> clients = waiting.stream().limit(LARGEST_BATCH).toList();
-    for (Client client : clients) {
+    List<Client> clients = new ArrayList<>();
+    int bytes = 0;
+    for (Client client : waiting) {
+      if (clients.size() == LARGEST_BATCH || bytes > LARGEST_BATCH_BYTES) {
+        break;
+      }
+      clients.add(client);
       LeaseRequest request = client.latest;
       client.filed = granting ? request : request.toBuilder().clearReserveNanos().build();
       Filing.Report.Builder report = filing.addReportsBuilder().setHolder(request.getHolder());
       report.setDrained(request.getDrained()).setHeard(request.getHeard());
+      report.setClear(request.getClear());
       if (client.filed.hasReserveNanos()) {
         report.setName(client.reader.getName()).setFollows(request.getFollows());
         report.setFormats(client.reader.getFormats());
+        if (request.hasPanel()) {
+          report.setPanel(request.getPanel());
+        }
       }
+      bytes += report.build().getSerializedSize();
     }
     clients.forEach(waiting::remove);
     departed.clear();
@@ -134,8 +156,14 @@ public final class Clerk {
     if (asked.hasReserveNanos()
         && (asked.getDrained() == receipt.getVersion() || catchingUp.contains(asked.getHolder()))
         && asked.getHeard() == receipt.getAnnouncement()) {
+      Reserve.Builder reserve = Reserve.newBuilder();
+      if (receipt.containsOffers(asked.getHolder())) {
+        reserve.setOffer(receipt.getOffersOrThrow(asked.getHolder()));
+      }
       client.out.accept(
-          Reserve.newBuilder()
+          reserve
+              .setPanel(asked.getPanel().getWanted().getNumber())
+              .setSerial(asked.getSerial())
               .setHolder(asked.getHolder())
               .setSentNanos(asked.getReserveNanos())
               .setFollows(asked.getFollows())

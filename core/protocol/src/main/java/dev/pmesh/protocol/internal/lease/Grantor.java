@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.lease;
 
+import com.google.common.base.Suppliers;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +45,7 @@ public abstract class Grantor {
     private Position below = position;
     private boolean proved;
     private boolean refused;
+    private boolean listens;
 
     private Session(
         Reader reader, Consumer<LeaseNotice> out, Consumer<String> onRefused, Clerk.Client client) {
@@ -92,6 +95,11 @@ public abstract class Grantor {
 
   /** Called with each request of this lineage. */
   void note(Clerk.Client client, LeaseRequest request) {}
+
+  /** The same news, for an enforcer that may hand it over to others. */
+  LeaseNotice signed(LeaseNotice notice) {
+    return notice;
+  }
 
   /** What its holders are. */
   abstract Role holders();
@@ -143,6 +151,7 @@ public abstract class Grantor {
     }
     session.holder = request.getHolder();
     session.held = request.getHeld();
+    session.listens = request.getListens();
     boolean ours = request.getLineage() == lineage();
     if (ours && request.hasStretch()) {
       session.position = Histories.at(request.getStretch(), request.getHeld());
@@ -305,7 +314,8 @@ public abstract class Grantor {
       if (request.getDirectoryRevision() < directory.getRevision()) {
         notice.setDirectory(directory);
       }
-      session.out.accept(withSeal(notice).build());
+      LeaseNotice sealed = withSeal(notice).build();
+      session.out.accept(session.listens ? signed(sealed) : sealed);
     }
   }
 
@@ -347,6 +357,7 @@ public abstract class Grantor {
   }
 
   final void broadcast(LeaseNotice notice) {
-    sessions.forEach(session -> session.out.accept(notice));
+    Supplier<LeaseNotice> signed = Suppliers.memoize(() -> signed(notice));
+    sessions.forEach(session -> session.out.accept(session.listens ? signed.get() : notice));
   }
 }

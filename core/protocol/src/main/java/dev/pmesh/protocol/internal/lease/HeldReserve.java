@@ -23,10 +23,11 @@ public final class HeldReserve {
   /** A gap between grants of this length is no outage yet. */
   private static final long LATE_RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private record Cover(long expiry, long follows) {}
+  private record Cover(long expiry, long follows, long serial) {}
 
   private final LongSupplier clock;
   private final AtomicLong follows = new AtomicLong();
+  private final HeldPanel panel = new HeldPanel();
   private volatile @Nullable Cover cover;
   private volatile long announcedAt;
   private volatile boolean drawnOn;
@@ -63,7 +64,7 @@ public final class HeldReserve {
 
   /** How long the policy may be used from now, given what is left of wardens' grants. */
   long stretch(long grantedNanos, long now) {
-    long slice = Math.min(remaining(now), SLICE_NANOS);
+    long slice = Math.min(remaining(now), panel.slice(now));
     if (grantedNanos > 0 || slice == 0) {
       grantedUntil = now + grantedNanos;
     }
@@ -75,7 +76,11 @@ public final class HeldReserve {
     return follows.get();
   }
 
-  private long remaining(long now) {
+  HeldPanel panel() {
+    return panel;
+  }
+
+  long remaining(long now) {
     Cover held = cover;
     return held == null ? 0 : Math.max(0, held.expiry - now);
   }
@@ -83,15 +88,19 @@ public final class HeldReserve {
   boolean isDue(long now) {
     Cover held = cover;
     long whole = TimeUnit.MILLISECONDS.toNanos(directory.getReserveMillis());
-    return held == null || held.follows != follows() || remaining(now) < whole - whole / RENEWALS;
+    return held == null
+        || held.follows != follows()
+        || held.serial != panel.serial()
+        || remaining(now) < whole - whole / RENEWALS;
   }
 
   void add(Reserve reserve) {
     Cover held = cover;
     long expiry = reserve.getSentNanos() + Drift.shorten(reserve.getDurationNanos());
     if (reserve.getRestored() == directory.getRestored()
-        && (held == null || expiry - held.expiry > 0)) {
-      cover = new Cover(expiry, reserve.getFollows());
+        && (held == null || expiry - held.expiry > 0)
+        && panel.accept(reserve.getPanel(), clock.getAsLong())) {
+      cover = new Cover(expiry, reserve.getFollows(), reserve.getSerial());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.lease;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Directory;
@@ -9,12 +10,15 @@ import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.LeaseRequest.Fetch;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.Position;
+import dev.pmesh.protocol.wire.SignedNotice;
+import dev.pmesh.protocol.wire.Signer;
 import dev.pmesh.protocol.wire.Stretches;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +66,10 @@ public final class Holder {
   private long nextFetch;
   private long longestSpan;
   private Fetch fetch = Fetch.DELTA;
+  private @Nullable Cosigner cosigner;
+  private long reportedClear;
+  private long reportedSerial;
+  private boolean backsPanels;
   private boolean released;
 
   /**
@@ -78,6 +86,20 @@ public final class Holder {
     this.reserving = quorum == Quorum.ANY_WARDEN;
     this.user = user;
     this.nextFetch = clock.getAsLong();
+  }
+
+  /**
+   * Makes an enforcer one that listens, so that it can have a panel and be on those of others. Call
+   * it before {@link #connect}.
+   *
+   * @param site its machine, availability zone and address
+   * @param grantorClock must not jump ahead, which would forget what it has signed
+   */
+  public Cosigner cosign(
+      Signer site, LongSupplier grantorClock, Notary notary, Cosigner.Peers peers) {
+    Signer self = site.toBuilder().setHolder(incarnation).build();
+    cosigner = new Cosigner(this, self, clock, grantorClock, notary, peers);
+    return cosigner;
   }
 
   /** Starts talking to a grantor, with a request for a grant. */
@@ -97,10 +119,11 @@ public final class Holder {
     }
   }
 
-  public void receive(String grantor, LeaseNotice notice) {
-    if (released || !sameLineage(grantor, notice.getLineage())) {
+  public void receive(String grantor, LeaseNotice sent) {
+    if (released || !sameLineage(grantor, sent.getLineage())) {
       return;
     }
+    LeaseNotice notice = unwrap(sent);
     Grant grant = notice.getGrant();
     // Rule 1: a grant belongs to the incarnation whose clock it quotes.
     if (notice.hasGrant() && grant.getHolder() == incarnation) {
@@ -108,11 +131,40 @@ public final class Holder {
     }
     if (notice.hasReserve() && notice.getReserve().getHolder() == incarnation) {
       reserve.add(notice.getReserve());
+      if (cosigner != null) {
+        cosigner.hear(notice.getReserve());
+      }
     }
+    learn(notice);
+    if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.edition()) {
+      fetchFrom(grantor);
+    }
+    report();
+  }
+
+  /** A grantor's own connection vouches for what it has signed. */
+  private LeaseNotice unwrap(LeaseNotice sent) {
+    if (cosigner == null || sent.getSignedCount() == 0) {
+      return sent;
+    }
+    LeaseNotice.Builder whole = sent.toBuilder();
+    for (SignedNotice signed : sent.getSignedList()) {
+      LeaseNotice part = KeptNotices.open(signed);
+      cosigner.keep(signed, part);
+      whole.mergeFrom(part);
+    }
+    return whole.build();
+  }
+
+  /** Takes the directory and the update from what a control node has said. */
+  void learn(LeaseNotice notice) {
     if (notice.getDirectory().getRevision() > directory.getRevision()) {
       directory = notice.getDirectory();
       sealKey = notice.getSealKey();
       boolean announced = reserving && reserve.hear(directory);
+      if (cosigner != null) {
+        cosigner.hear(directory);
+      }
       user.directory(directory);
       if (announced) {
         broadcast(request().build());
@@ -123,12 +175,39 @@ public final class Holder {
     if (!ready || !install(notice.getUpdate(), notice.getStretch(), notice.getSeal())) {
       extend();
     }
-    if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.edition()) {
-      fetchFrom(grantor);
+  }
+
+  /** Lets time pass for an enforcer. Call it several times in each term and in each slice. */
+  public void tick() {
+    if (cosigner != null && !released) {
+      cosigner.tick();
+    }
+    extend();
+    report();
+  }
+
+  /** Tells the grantors what has changed among its peers, if anything has. */
+  void report() {
+    if (cosigner != null && !released) {
+      LeaseRequest.Builder news = LeaseRequest.newBuilder().setDrained(drained);
+      cosigner.addTo(news);
+      if (news.getClear() != reportedClear || news.getSerial() != reportedSerial) {
+        broadcast(request().build());
+      }
     }
   }
 
-  /** Gives the user the latest deadline that it can have. Call it several times in each slice. */
+  /** Whether reserves make up for a late renewal, at no cost. */
+  public boolean mayRenewSeldom() {
+    return directory.getReserveMillis() > directory.getTermMillis() && !backsPanels;
+  }
+
+  /** For a warden: some of its enforcers have a panel, and turn to that if its grants are short. */
+  void backPanels() {
+    backsPanels = true;
+  }
+
+  /** Gives the user the latest deadline that it can have. */
   public void extend() {
     if (policy.edition() > 0 && !released) {
       user.hold(policy, deadline(policy));
@@ -152,12 +231,21 @@ public final class Holder {
     }
   }
 
-  /** Rule 6: hands back all grants. The user must have stopped using them for good. */
-  public void release() {
+  /**
+   * Rule 6: hands back all grants. The user must have stopped using them for good.
+   *
+   * @return false while slices that it has signed still run, and it must then be called again
+   */
+  @CanIgnoreReturnValue
+  public boolean release() {
+    if (cosigner != null && !cosigner.leave()) {
+      return false;
+    }
     released = true;
     holdings.clear();
     reserve.forfeit();
     broadcast(request().setRelease(true).build());
+    return true;
   }
 
   public Policy policy() {
@@ -267,10 +355,13 @@ public final class Holder {
         request.setReserveNanos(now);
       }
     }
+    request.setDrained(drained);
+    if (cosigner != null) {
+      cosigner.addTo(request);
+    }
     return request
         .setHolder(incarnation)
         .setHeld(policy.edition())
-        .setDrained(drained)
         .setStretch(position.getStretch())
         .setStray(stray)
         .setSeal(seal)
@@ -287,6 +378,8 @@ public final class Holder {
   }
 
   private void broadcast(LeaseRequest request) {
+    reportedClear = request.getClear();
+    reportedSerial = request.getSerial();
     grantors.values().forEach(out -> out.accept(request));
   }
 }

@@ -10,6 +10,7 @@ import dev.pmesh.protocol.wire.Position;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 
 /** A warden: holds grants from a majority of the roots, and hands them down to enforcers. */
 public final class Warden extends Grantor {
@@ -17,6 +18,7 @@ public final class Warden extends Grantor {
   private final Holder holder;
   private final Clerk clerk;
   private Consumer<Directory> onDirectory = directory -> {};
+  private UnaryOperator<LeaseNotice> signing = UnaryOperator.identity();
   private long lowestVersion;
   private Position remembered = Position.getDefaultInstance();
   private long saved = Long.MAX_VALUE;
@@ -48,6 +50,11 @@ public final class Warden extends Grantor {
   /** The side that talks to the roots. */
   public Holder holder() {
     return holder;
+  }
+
+  /** Without this, enforcers have no editions to hand over to each other. */
+  public void signWith(Notary notary) {
+    signing = new NoticeSigning(notary)::wrap;
   }
 
   /** The listener has each directory before any enforcer does, and before the roots hear of it. */
@@ -120,6 +127,11 @@ public final class Warden extends Grantor {
         : notice;
   }
 
+  @Override
+  LeaseNotice signed(LeaseNotice notice) {
+    return signing.apply(notice);
+  }
+
   private boolean isCaughtUp() {
     return version() >= lowestVersion && !isStray(remembered) && !isStray(holder.position());
   }
@@ -132,6 +144,9 @@ public final class Warden extends Grantor {
   @Override
   void note(Clerk.Client client, LeaseRequest request) {
     if (directory().getReserveMillis() > 0) {
+      if (request.getPanel().getWanted().getSignersCount() > 0) {
+        holder.backPanels();
+      }
       clerk.note(client, request);
     }
   }

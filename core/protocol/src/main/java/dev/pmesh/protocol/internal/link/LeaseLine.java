@@ -28,17 +28,15 @@ public final class LeaseLine {
   /** Long, because a crowd that redials a slow grantor keeps it overloaded with handshakes. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  /** Many, as a warden can hand down only what is left of its own grants. */
+  private static final int ROOT_RENEWALS_A_TERM = 10;
+
   /** The two levels of the protocol. */
   public enum Level {
-    /** Renewed often, as a warden can hand down only what is left of its own grants. */
-    ROOT(10),
-    WARDEN(4);
-
-    private final int renewalsPerTerm;
-
-    Level(int renewalsPerTerm) {
-      this.renewalsPerTerm = renewalsPerTerm;
-    }
+    /** Such a line renews by itself. */
+    ROOT,
+    /** Its owner calls {@link #renewOrGiveUp}, so that one timer serves all its lines. */
+    WARDEN;
 
     private MethodDescriptor<LeaseRequest, LeaseNotice> method() {
       return this == ROOT ? LeasesGrpc.getFromRootMethod() : LeasesGrpc.getFromWardenMethod();
@@ -46,7 +44,12 @@ public final class LeaseLine {
   }
 
   /** What all the lines of one holder have in common. */
-  public record Origin(Holder holder, LeaseThread thread, Channels channels, Level level) {}
+  public record Origin(Holder holder, LeaseThread thread, Channels channels, Level level) {
+    public Duration term() {
+      long millis = holder.directory().getTermMillis();
+      return millis == 0 ? TERM_UNTIL_TOLD : Duration.ofMillis(millis);
+    }
+  }
 
   private final Origin origin;
   private final String address;
@@ -80,7 +83,9 @@ public final class LeaseLine {
     call = channel.newCall(origin.level.method(), CallOptions.DEFAULT);
     out = ClientCalls.asyncBidiStreamingCall(call, new Inbox());
     origin.holder.connect(id, out::onNext);
-    origin.thread.repeat(this::renewalDelay, () -> renewing, this::renewOrGiveUp);
+    if (origin.level == Level.ROOT) {
+      origin.thread.repeat(this::renewalDelay, () -> renewing, this::renewOrGiveUp);
+    }
     origin.thread.repeat(
         origin.channels::untilReminder, () -> renewing, () -> origin.channels.remind(channel));
   }
@@ -157,8 +162,7 @@ public final class LeaseLine {
   }
 
   private Duration term() {
-    long millis = origin.holder.directory().getTermMillis();
-    return millis == 0 ? TERM_UNTIL_TOLD : Duration.ofMillis(millis);
+    return origin.term();
   }
 
   /**
@@ -166,12 +170,12 @@ public final class LeaseLine {
    * renewal refuses no allowed flow, so half as many do.
    */
   private Duration renewalDelay() {
-    int thinning = origin.holder.directory().getReserveMillis() > term().toMillis() ? 2 : 1;
-    Duration tenth = term().dividedBy(10L * origin.level.renewalsPerTerm / thinning);
+    int thinning = origin.holder.mayRenewSeldom() ? 2 : 1;
+    Duration tenth = term().dividedBy(10L * ROOT_RENEWALS_A_TERM / thinning);
     return tenth.multipliedBy(8).plus(LeaseThread.jitter(tenth.multipliedBy(2)));
   }
 
-  private void renewOrGiveUp() {
+  public void renewOrGiveUp() {
     if (silentFor(PATIENCE)) {
       LOG.info("{} is silent", address);
       end();

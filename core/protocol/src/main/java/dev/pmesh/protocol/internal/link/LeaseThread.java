@@ -76,6 +76,10 @@ public final class LeaseThread implements Executor {
     return new Channels(credentials, this::host, Epoll.isAvailable());
   }
 
+  EventLoop loop() {
+    return loop;
+  }
+
   private NettyChannelBuilder host(NettyChannelBuilder channel) {
     channel.eventLoopGroup(loop).executor(loop).channelType(EventLoops.socketType());
     return Epoll.isAvailable()

@@ -1,0 +1,206 @@
+package dev.pmesh.protocol.internal.lease;
+
+import dev.pmesh.protocol.Format;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
+import dev.pmesh.protocol.wire.PanelRequest;
+import dev.pmesh.protocol.wire.Position;
+import dev.pmesh.protocol.wire.Reader;
+import dev.pmesh.protocol.wire.Reserve;
+import dev.pmesh.protocol.wire.SignedNotice;
+import dev.pmesh.protocol.wire.Signer;
+import dev.pmesh.protocol.wire.SliceReply;
+import dev.pmesh.protocol.wire.SliceRequest;
+import dev.pmesh.protocol.wire.Stretches;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Rule 10: an enforcer among its peers. When its grants run low it asks its panel for slices, and
+ * it signs those of whoever asks. A signature is a grant whose floor is the signer's edition.
+ */
+public final class Cosigner {
+  /** The way to other enforcers. Neither method may call back before it returns. */
+  public interface Peers {
+    /** Connects if need be. A failure leads to {@link Cosigner#lost}. */
+    void send(Signer to, SliceRequest request);
+
+    /** Hangs up on all other signers. */
+    void keepOnly(Set<Long> signers);
+  }
+
+  private final Holder holder;
+  private final Signer self;
+  private final LongSupplier clock;
+  private final LongSupplier grantorClock;
+  private final Notary notary;
+  private final Peers peers;
+  private final HeldPanel panel;
+  private final PanelSearch search;
+  private final GrantBook signatures = new GrantBook();
+  private final KeptNotices notices = new KeptNotices();
+  private boolean allowed;
+  private boolean leaving;
+
+  Cosigner(
+      Holder holder,
+      Signer self,
+      LongSupplier clock,
+      LongSupplier grantorClock,
+      Notary notary,
+      Peers peers) {
+    this.holder = holder;
+    this.self = self;
+    this.clock = clock;
+    this.grantorClock = grantorClock;
+    this.notary = notary;
+    this.peers = peers;
+    panel = holder.reserve().panel();
+    search = new PanelSearch(panel, to -> peers.send(to, request(to).build()), clock.getAsLong());
+  }
+
+  /** Empty if it is not the signer that the asker means, or signs no more. */
+  public Optional<SliceReply> answer(SliceRequest request) {
+    if (leaving
+        || request.getSigner() != self.getHolder()
+        || request.getLineage() != holder.lineage()) {
+      return Optional.empty();
+    }
+    SliceReply.Builder reply =
+        SliceReply.newBuilder().setHolder(request.getHolder()).setSigner(self.getHolder());
+    if (request.hasSentNanos()) {
+      Position floor = holder.position();
+      long expiry = grantorClock.getAsLong() + Panels.SLICE_NANOS;
+      signatures.record(
+          new GrantBook.Entry(0, Reader.getDefaultInstance(), floor.getEdition(), expiry));
+      reply.setSentNanos(request.getSentNanos()).addAllHandOver(notices.lackedBy(request));
+      reply.setStretch(floor.getStretch()).setFloor(floor.getEdition());
+    }
+    return Optional.of(reply.build());
+  }
+
+  /** Takes a reply from the very signer that it names. */
+  public void receive(SliceReply reply) {
+    if (leaving || reply.getHolder() != self.getHolder()) {
+      return;
+    }
+    search.answered(reply.getSigner());
+    reply.getHandOverList().forEach(this::takeOver);
+    if (reply.hasSentNanos() && hasReached(Histories.at(reply.getStretch(), reply.getFloor()))) {
+      panel.signed(reply.getSigner(), reply.getSentNanos());
+      holder.extend();
+    }
+    holder.report();
+  }
+
+  /** The connection to a signer has ended, or could not be made. */
+  public void lost(long signer) {
+    search.lost(signer, clock.getAsLong());
+  }
+
+  void tick() {
+    if (leaving || !allowed) {
+      return;
+    }
+    long now = clock.getAsLong();
+    panel.retire(now);
+    search.tick(now);
+    peers.keepOnly(search.known().keySet());
+    if (isShortOfGrants() && holder.reserve().remaining(now) > 0) {
+      for (Signer signer : search.known().values()) {
+        if (panel.current().getSignersList().contains(signer.getHolder())) {
+          peers.send(signer, request(signer).setSentNanos(now).build());
+        }
+      }
+    }
+  }
+
+  /** Rule 5 for a signer: none of its signatures allows anything older than this edition. */
+  long clear(long drained) {
+    return Math.min(drained, signatures.lowestFloor(grantorClock.getAsLong()));
+  }
+
+  /** Signs no more, and says whether all its signatures have run out. */
+  boolean leave() {
+    leaving = true;
+    return clear(Long.MAX_VALUE) == Long.MAX_VALUE;
+  }
+
+  void keep(SignedNotice signed, LeaseNotice notice) {
+    notices.keep(signed, notice);
+  }
+
+  void hear(Directory directory) {
+    allowed |= FormatsInUse.mayWrite(directory.getFormats(), Format.LEASES, Panels.FORMAT);
+  }
+
+  void hear(Reserve reserve) {
+    if (reserve.getPanel() != panel.wanted().getNumber() || leaving) {
+      return;
+    }
+    if (reserve.hasOffer()) {
+      search.offered(reserve.getOffer(), clock.getAsLong());
+    } else {
+      search.unopposed();
+    }
+  }
+
+  void addTo(LeaseRequest.Builder request) {
+    request.setListens(true);
+    if (allowed) {
+      request.setClear(clear(request.getDrained())).setSerial(panel.serial());
+      if (request.hasReserveNanos()) {
+        request.setPanel(
+            PanelRequest.newBuilder()
+                .setSelf(self)
+                .setWanted(panel.wanted())
+                .addAllKept(panel.kept())
+                .addAllUnreached(search.unreached()));
+      }
+    }
+  }
+
+  /** With renewals on time, more than half a term is always left. */
+  private boolean isShortOfGrants() {
+    long term = TimeUnit.MILLISECONDS.toNanos(holder.directory().getTermMillis());
+    return holder.remainingNanos(holder.policy().edition()) < term / 2;
+  }
+
+  /** Rule 9: editions compare only within one history. */
+  private boolean hasReached(Position floor) {
+    Stretches history = holder.directory().getStretches();
+    return holder.policy().edition() >= floor.getEdition()
+        && Histories.contains(history, floor)
+        && Histories.contains(history, holder.position());
+  }
+
+  private void takeOver(SignedNotice signed) {
+    LeaseNotice notice = KeptNotices.open(signed);
+    Directory directory = notice.getDirectory();
+    boolean isNews =
+        directory.getRevision() > holder.directory().getRevision()
+            || (notice.hasUpdate() && PolicyShelf.fits(notice.getUpdate(), holder.policy()));
+    // As from a warden, a build that lacks a required format gets no later edition.
+    if (isNews
+        && notice.getLineage() == holder.lineage()
+        && FormatsRead.THIS_BUILD.refusal(Role.SERVICE, directory.getFormats()).isEmpty()
+        && notary.isGenuine(signed)) {
+      keep(signed, notice);
+      holder.learn(notice);
+    }
+  }
+
+  private SliceRequest.Builder request(Signer to) {
+    return SliceRequest.newBuilder()
+        .setLineage(holder.lineage())
+        .setHolder(self.getHolder())
+        .setSigner(to.getHolder())
+        .setHeld(holder.policy().edition())
+        .setRevision(holder.directory().getRevision())
+        .setStretch(holder.directory().getStretches().getCurrent());
+  }
+}

@@ -1,0 +1,72 @@
+package dev.pmesh.protocol.internal.lease;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.SignedNotice;
+import dev.pmesh.protocol.wire.SliceRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The signed directory and the last signed updates that an enforcer has had, to hand over. */
+final class KeptNotices {
+  static final int MOST_BYTES = 1 << 20;
+  private static final int MOST_UPDATES = 128;
+
+  /** Two wardens may reach an edition by different steps. */
+  private record Step(long edition, long base) {}
+
+  private record Update(SignedNotice signed, long needsRevision) {}
+
+  private final NavigableMap<Step, Update> updates =
+      new TreeMap<>(Comparator.comparingLong(Step::edition).thenComparingLong(Step::base));
+  private int bytes;
+  private @Nullable SignedNotice directory;
+  private long revision;
+  private long stretch;
+
+  /** What it says, whoever has signed it. Nothing, if it is malformed. */
+  static LeaseNotice open(SignedNotice signed) {
+    try {
+      return LeaseNotice.parseFrom(signed.getNotice());
+    } catch (InvalidProtocolBufferException e) {
+      return LeaseNotice.getDefaultInstance();
+    }
+  }
+
+  void keep(SignedNotice signed, LeaseNotice notice) {
+    if (notice.getDirectory().getRevision() > revision) {
+      directory = signed;
+      revision = notice.getDirectory().getRevision();
+      stretch = notice.getDirectory().getStretches().getCurrent();
+    }
+    Step step = new Step(notice.getUpdate().getVersion(), notice.getUpdate().getBase());
+    if (notice.hasUpdate() && !updates.containsKey(step)) {
+      updates.put(step, new Update(signed, notice.getNeedsRevision()));
+      bytes += signed.getSerializedSize();
+      while (bytes > MOST_BYTES || updates.size() > MOST_UPDATES) {
+        bytes -= updates.pollFirstEntry().getValue().signed.getSerializedSize();
+      }
+    }
+  }
+
+  /**
+   * What brings the asker up to date. A directory goes only where it is needed, since one with a
+   * new announcement would end the asker's copies of the registry.
+   */
+  List<SignedNotice> lackedBy(SliceRequest asker) {
+    List<SignedNotice> lacked = new ArrayList<>();
+    boolean needsDirectory = asker.getStretch() != stretch;
+    for (Update update : updates.tailMap(new Step(asker.getHeld(), Long.MAX_VALUE)).values()) {
+      lacked.add(update.signed);
+      needsDirectory |= update.needsRevision > asker.getRevision();
+    }
+    if (needsDirectory && directory != null && revision > asker.getRevision()) {
+      lacked.add(0, directory);
+    }
+    return lacked;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.pmesh.simulation.fence;
+
+import static dev.pmesh.simulation.world.World.MILLI;
+import static dev.pmesh.simulation.world.World.SECOND;
+
+import dev.pmesh.protocol.wire.Signer;
+import dev.pmesh.simulation.world.Mark;
+import dev.pmesh.simulation.world.Post;
+import dev.pmesh.simulation.world.World;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The two aims of panels, at the default term and reserve, while editions follow each other: a
+ * fence passes one loss in seconds, and work outlives the control plane.
+ */
+public final class LossScenario {
+  private static final long TERM = 4 * SECOND;
+  private static final int TERMS_OF_RESERVE = 22;
+  private static final long SLOWEST_ACKNOWLEDGEMENT = 6 * SECOND;
+  private static final long OUTAGE = 75 * SECOND;
+
+  private final World world;
+  private final Mesh mesh;
+  private boolean changing;
+
+  public LossScenario(World world) {
+    this.world = world;
+    int machines = world.pick(List.of(3, 9));
+    mesh = new Mesh(world, TERM, TERMS_OF_RESERVE, FenceScenario.Kind.CHOICES, machines);
+  }
+
+  public void run() {
+    world.await(10 * TERM, SECOND, () -> mesh.checker.acknowledged() > 0 ? null : change());
+    world.run(8 * TERM + world.between(0, 3 * TERM));
+    changing = true;
+    keepChanging();
+    world.run(SECOND);
+    if (world.chance(0.5)) {
+      lose();
+    } else {
+      outage();
+    }
+  }
+
+  private String change() {
+    mesh.change(world.random().nextInt(Policies.ALL + 1));
+    return "no change is acknowledged";
+  }
+
+  private void keepChanging() {
+    if (changing) {
+      var unused = change();
+      world.after(world.between(100 * MILLI, 400 * MILLI), this::keepChanging);
+    }
+  }
+
+  /** No will tells of it. */
+  private void lose() {
+    Set<String> lost =
+        placedLike(
+            world.pick(mesh.enforcers),
+            world.pick(List.of(Signer::getAddress, Signer::getMachine, Signer::getZone)));
+    if (world.chance(0.7) || lost.size() > 1) {
+      mesh.network.isolate(OUTAGE, lost);
+    } else {
+      mesh.network.cut(OUTAGE, (from, to) -> lost.contains(to) && from.startsWith("warden"));
+    }
+    for (int second = 0; second < 10; second++) {
+      long committed = mesh.checker.newest();
+      world.after(
+          SLOWEST_ACKNOWLEDGEMENT,
+          () -> {
+            if (mesh.checker.acknowledged() < committed) {
+              world.fail("slow fence: edition " + committed + " waits for " + lost);
+            }
+          });
+      world.run(SECOND);
+    }
+    changing = false;
+    world.run(SLOWEST_ACKNOWLEDGEMENT);
+    world.mark("checker", Mark.LOSS_FENCED_IN_SECONDS);
+  }
+
+  /** The control nodes go one by one, and so leave enforcers with different editions. */
+  private void outage() {
+    long spread = world.pick(List.of(1L, 2 * SECOND));
+    Stream.concat(mesh.roots.stream(), mesh.wardens.stream())
+        .forEach(post -> world.after(world.between(0, spread), post.node()::kill));
+    Set<String> lost =
+        world.chance(0.5) ? placedLike(world.pick(mesh.enforcers), Signer::getZone) : Set.of();
+    mesh.network.isolate(OUTAGE, lost);
+    for (long passed = 0; passed < OUTAGE; passed += 100 * MILLI) {
+      for (Post<EnforcerProcess> post : mesh.enforcers) {
+        if (!lost.contains(post.name()) && !post.node().hasLease()) {
+          world.fail("early stop: %s after %d ms".formatted(post.name(), passed / MILLI));
+        }
+      }
+      changing &= passed < spread;
+      world.run(100 * MILLI);
+    }
+    world.mark("checker", Mark.OUTAGE_OUTLIVED);
+  }
+
+  private Set<String> placedLike(Post<?> one, Function<Signer, String> place) {
+    String where = place.apply(mesh.site(one.name()));
+    return mesh.enforcers.stream()
+        .map(Post::name)
+        .filter(name -> place.apply(mesh.site(name)).equals(where))
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,122 @@
+package dev.pmesh.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.Cosigner;
+import dev.pmesh.protocol.internal.lease.Holder;
+import dev.pmesh.protocol.internal.lease.Notary;
+import dev.pmesh.protocol.internal.lease.PolicyShelf;
+import dev.pmesh.protocol.internal.link.CertificateNotary;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.SignedNotice;
+import dev.pmesh.protocol.wire.Signer;
+import dev.pmesh.protocol.wire.SliceReply;
+import dev.pmesh.protocol.wire.SliceRequest;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an enforcer believes of the editions that its peers hand over. */
+class HandOverTest implements Holder.User, Cosigner.Peers {
+  private static final long LINEAGE = 7;
+  private static final long HOLDER = 20;
+  private static final Policy TIGHT = Policy.EMPTY.next(Policies.TIGHT);
+  private static final Policy LOOSE = TIGHT.next(Policies.LOOSE);
+
+  @TempDir Path dir;
+  private final Holder holder = new Holder(HOLDER, () -> 0, Holder.Quorum.ANY_WARDEN, this);
+  private Cosigner cosigner;
+  private Notary warden;
+  private Notary service;
+
+  @BeforeEach
+  void holdTheTightPolicy() {
+    warden = notary("ca", Role.CONTROL);
+    service = notary("ca", Role.SERVICE);
+    cosigner = holder.cosign(Signer.getDefaultInstance(), () -> 0, service, this);
+    holder.receive("warden", update(TIGHT, LINEAGE));
+  }
+
+  @Test
+  void onlyWhatAControlNodeOfItsMeshHasSignedIsInstalled() {
+    ByteString loosening = update(LOOSE, LINEAGE).toByteString();
+    SignedNotice genuine = warden.sign(loosening);
+    handOver(service.sign(loosening));
+    handOver(notary("another-ca", Role.CONTROL).sign(loosening));
+    handOver(warden.sign(ByteString.EMPTY).toBuilder().setNotice(loosening).build());
+    handOver(genuine.toBuilder().clearCertificates().build());
+    handOver(genuine.toBuilder().setCertificates(0, loosening).build());
+    handOver(genuine.toBuilder().clearSignature().build());
+    handOver(genuine.toBuilder().setNotice(loosening.substring(0, 20)).build());
+    handOver(warden.sign(update(LOOSE, LINEAGE + 1).toByteString()));
+    assertThat(holder.policy().version()).isEqualTo(TIGHT.version());
+    handOver(genuine);
+    assertThat(holder.policy().version()).isEqualTo(LOOSE.version());
+  }
+
+  @Test
+  void aBuildThatLacksARequiredFormatTakesNoLaterEdition() {
+    LeaseNotice.Builder directory = LeaseNotice.newBuilder().setLineage(LINEAGE);
+    directory.getDirectoryBuilder().setRevision(5).getFormatsBuilder().putRequired("label", 99);
+    SignedNotice next =
+        warden.sign(update(LOOSE, LINEAGE).toBuilder().setNeedsRevision(5).build().toByteString());
+    handOver(warden.sign(directory.build().toByteString()));
+    handOver(next);
+    assertThat(holder.policy().version()).isEqualTo(TIGHT.version());
+    directory.getDirectoryBuilder().clearFormats();
+    handOver(warden.sign(directory.build().toByteString()));
+    handOver(next);
+    assertThat(holder.policy().version()).isEqualTo(LOOSE.version());
+  }
+
+  @Test
+  void aSignerHandsItsLeaseBackOnlyOnceItsSignaturesHaveRunOut() {
+    long[] now = {0};
+    cosigner = holder.cosign(Signer.getDefaultInstance(), () -> now[0], warden, this);
+    var ask = SliceRequest.newBuilder().setLineage(LINEAGE).setSigner(HOLDER).setSentNanos(0);
+    assertThat(cosigner.answer(ask.clone().setSigner(HOLDER + 1).build())).isEmpty();
+    assertThat(cosigner.answer(ask.build())).isPresent();
+    now[0] = 2_999_999_999L;
+    assertThat(holder.release()).isFalse();
+    assertThat(cosigner.answer(ask.build())).isEmpty();
+    now[0]++;
+    assertThat(holder.release()).isTrue();
+  }
+
+  private void handOver(SignedNotice signed) {
+    cosigner.receive(SliceReply.newBuilder().setHolder(HOLDER).addHandOver(signed).build());
+  }
+
+  private static LeaseNotice update(Policy policy, long lineage) {
+    return LeaseNotice.newBuilder().setLineage(lineage).setUpdate(PolicyShelf.pack(policy)).build();
+  }
+
+  private Notary notary(String authority, Role role) {
+    return new CertificateNotary(
+        Authority.open(dir.resolve(authority))
+            .issue(new Identity(role, "some"), dir.resolve(authority + "-" + role)));
+  }
+
+  @Override
+  public void hold(Policy policy, long deadlineNanos) {}
+
+  @Override
+  public void drain(long version) {}
+
+  @Override
+  public void directory(Directory directory) {}
+
+  @Override
+  public void send(Signer to, SliceRequest request) {}
+
+  @Override
+  public void keepOnly(Set<Long> signers) {}
+}
