@@ -38,6 +38,26 @@ class DeclaredWritesTest extends OnDatabase {
   }
 
   @Test
+  void aLoadedRowCostsTheSameHoweverManyTablesWereLoadedBefore() throws SQLException {
+    loader.raise(Map.of("notes", Label.PUBLIC));
+    String load =
+        "INSERT INTO notes (id, pmesh_label) SELECT n, '-' FROM generate_series(%d, %d) n";
+    operator.setAutoCommit(false);
+    Site.run(operator, "INSERT INTO pmesh.arrivals (tbl) SELECT generate_series(1000, 2999)");
+
+    Site.run(operator, load.formatted(100, 199));
+
+    String read =
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_all_tables WHERE relid = 'pmesh.arrivals'::regclass";
+    assertThat(Long.parseLong(Site.run(operator, read).get(0))).isLessThan(1000);
+    assertThat(
+            Site.run(
+                operator,
+                "SELECT 1 FROM pmesh.arrivals JOIN pmesh.tables t ON t.id = tbl WHERE key = 'notes'"))
+        .hasSize(1);
+  }
+
+  @Test
   void everyWriteIsRefusedUntilItsTableHasADeclaration() throws Exception {
     List<String> writes =
         List.of(

@@ -20,7 +20,7 @@ public final class LabelColumn implements RowLabels {
   /** To be run once in each database. */
   public static final String CREATE_UNION =
       """
-      CREATE FUNCTION label_union(a text, b text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+      CREATE OR REPLACE FUNCTION label_union(a text, b text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
       BEGIN
         RETURN (SELECT string_agg(DISTINCT c, '&')
                 FROM unnest(string_to_array(a, '&') || string_to_array(b, '&')) c);
@@ -47,7 +47,7 @@ public final class LabelColumn implements RowLabels {
   }
 
   public static String add(Table table) {
-    return "ALTER TABLE " + Sql.name(table) + " ADD label text NOT NULL";
+    return "ALTER TABLE " + Sql.name(table) + " ADD IF NOT EXISTS label text NOT NULL";
   }
 
   /** What the column holds for a row of these categories. */

@@ -2,8 +2,10 @@ package dev.pmesh.tidewell.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Loader;
@@ -26,15 +28,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
@@ -48,6 +53,12 @@ public final class ShardLoader {
   private static final int TABLES_A_TRANSACTION = 200;
   private static final int TABLES_A_CONNECTION = 100;
   private static final int ROWS_A_SLICE = 200_000;
+  private static final int ATTEMPTS = 4;
+  private static final Duration FAILOVER = Duration.ofSeconds(3);
+  private static final String NOT_ENROLLED =
+      "SELECT ARRAY(SELECT name FROM unnest(?::text[]) name WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = name::regclass AND attname = '"
+          + StoredLabel.COLUMN
+          + "'))";
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final Workload workload;
@@ -76,7 +87,8 @@ public final class ShardLoader {
   }
 
   /**
-   * Returns the number of rows loaded.
+   * Returns the number of rows loaded. On a starved machine the primary may change meanwhile, and
+   * the load then goes on with what the new one lacks.
    *
    * @param rowsFile a {@link RowsFile}, or null to replay the schedule here
    */
@@ -85,7 +97,22 @@ public final class ShardLoader {
         rowsFile == null
             ? NeededRows.of(workload, plan, shard)
             : RowsFile.read(rowsFile, workload, plan, shard);
-    LongAdder rows = new LongAdder();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        loadMissing(operator, needed);
+        return needed.values().stream().mapToLong(RoaringBitmap::getLongCardinality).sum();
+      } catch (SQLException e) {
+        if (attempt == ATTEMPTS) {
+          throw e;
+        }
+        System.err.println("loading shard " + shard + " again: " + Throwables.getRootCause(e));
+        Uninterruptibles.sleepUninterruptibly(FAILOVER);
+      }
+    }
+  }
+
+  private void loadMissing(DataSource operator, Map<String, RoaringBitmap> needed)
+      throws SQLException {
     try (Connection connection = operator.getConnection();
         Statement sql = connection.createStatement()) {
       List<String> services = new ArrayList<>(workload.services().keySet());
@@ -111,7 +138,9 @@ public final class ShardLoader {
               loader.admit(own);
             }
             for (Slice slice : some) {
-              rows.add(copy(own, slice.table, slice.members));
+              if (!isLoaded(own, slice)) {
+                copy(own, slice.table, slice.members);
+              }
               if (slice.unloaded.decrementAndGet() == 0) {
                 execute(own, "ANALYZE " + Sql.name(slice.table));
               }
@@ -120,7 +149,14 @@ public final class ShardLoader {
       // One commit that waits makes all before it durable. A checkpoint would sync every table's
       // files one by one, which takes minutes for 25,000.
       sql.execute("COMMENT ON SCHEMA public IS 'loaded'");
-      return rows.sum();
+    }
+  }
+
+  /** A slice is one statement, so its first row stands for all. */
+  private static boolean isLoaded(Connection connection, Slice slice) throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(Sql.select(slice.table))) {
+      query.setLong(1, slice.members.first());
+      return query.executeQuery().next();
     }
   }
 
@@ -139,7 +175,7 @@ public final class ShardLoader {
     List<Slice> small = new ArrayList<>();
     for (Table table : tables) {
       var unloaded = new AtomicInteger();
-      RoaringBitmap rest = needed.getOrDefault(table.name(), new RoaringBitmap());
+      RoaringBitmap rest = needed.getOrDefault(table.name(), new RoaringBitmap()).clone();
       while (!rest.isEmpty()) {
         var slice = new Slice(table, rest.limit(ROWS_A_SLICE), unloaded);
         rest.andNot(slice.members);
@@ -161,17 +197,26 @@ public final class ShardLoader {
   }
 
   /** Gives each core a connection, since one server process needs minutes for 25,000 tables. */
-  private static <T> void inParallel(DataSource operator, List<List<T>> groups, Job<T> job) {
+  private static <T> void inParallel(DataSource operator, List<List<T>> groups, Job<T> job)
+      throws SQLException {
+    AtomicReference<Exception> failure = new AtomicReference<>();
     groups.parallelStream()
         .forEach(
             some -> {
+              if (failure.get() != null) {
+                return;
+              }
               try (Connection connection = operator.getConnection()) {
                 execute(connection, "SET synchronous_commit = off");
                 job.run(connection, some);
               } catch (SQLException | IOException e) {
-                throw new IllegalStateException("cannot load tables: " + e.getMessage(), e);
+                failure.compareAndSet(null, e);
               }
             });
+    Exception first = failure.get();
+    if (first != null) {
+      throw new SQLException("cannot load tables: " + Throwables.getRootCause(first), first);
+    }
   }
 
   private void create(Connection connection, List<Table> some) throws SQLException {
@@ -180,7 +225,17 @@ public final class ShardLoader {
       execute(connection, some.stream().map(LabelColumn::add).collect(Collectors.joining(";")));
     }
     if (admin != null) {
-      Enrolment.add(connection, some.stream().map(Sql::name).toList());
+      Enrolment.add(connection, notEnrolled(connection, some));
+    }
+  }
+
+  private static List<String> notEnrolled(Connection connection, List<Table> some)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(NOT_ENROLLED)) {
+      query.setObject(1, some.stream().map(Sql::name).toArray(String[]::new));
+      ResultSet found = query.executeQuery();
+      found.next();
+      return List.of((String[]) found.getArray(1).getArray());
     }
   }
 
@@ -202,7 +257,7 @@ public final class ShardLoader {
     return labels;
   }
 
-  private long copy(Connection connection, Table table, RoaringBitmap members)
+  private void copy(Connection connection, Table table, RoaringBitmap members)
       throws SQLException, IOException {
     Policy policy = admin == null ? null : admin.policy;
     boolean peer = plan.options().peer();
@@ -225,6 +280,5 @@ public final class ShardLoader {
         out.write(line.append('\n').toString().getBytes(UTF_8));
       }
     }
-    return members.getLongCardinality();
   }
 }

@@ -14,7 +14,9 @@ public final class Sql {
   }
 
   static String create(Table table) {
-    return "CREATE TABLE " + name(table) + " (id bigint PRIMARY KEY, payload bytea, truth varbit)";
+    return "CREATE TABLE IF NOT EXISTS "
+        + name(table)
+        + " (id bigint PRIMARY KEY, payload bytea, truth varbit)";
   }
 
   public static String select(Table table) {
