@@ -1,12 +1,13 @@
-# The policy while plain and guarded instances share their stores. See docs/adopting.md.
+# The policy while plain, trial and enforcing instances share their stores. See docs/adopting.md.
 purposes: [matchmaking, ads]
 categories:
   profile: {owner: product, allow: ["*"]}
   profile.religion: {owner: privacy, allow: [matchmaking]}
 destinations:
-  profiles: {kind: service, carrier: true, observe: true}
-  ad-server: {kind: sink, purposes: [ads], observe: true}
-  "log:profiles": {kind: sink, purposes: [ads], observe: true}
+  profiles: {kind: service, carrier: true}
+  ad-server: {kind: sink, purposes: [ads]}
+  "log:profiles": {kind: sink, purposes: [ads]}
+  "trial:profiles": {kind: sink, purposes: [matchmaking], observe: true}
   "unguarded:profiles.*": {kind: sink, purposes: [matchmaking], observe: true}
   member: {kind: table, carrier: true}
   viewed_value: {kind: table, carrier: true}

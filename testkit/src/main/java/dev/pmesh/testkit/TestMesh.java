@@ -4,6 +4,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.internal.trial.Findings;
+import dev.pmesh.enforcer.internal.trial.TrialControl;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.policy.Choice;
@@ -42,6 +44,10 @@ public final class TestMesh implements AutoCloseable {
   private final Map<String, Enforcer> byService = new ConcurrentHashMap<>();
   private final List<Enforcer> enforcers = new CopyOnWriteArrayList<>();
 
+  private final List<OnTrial> trials = new CopyOnWriteArrayList<>();
+
+  private record OnTrial(TrialControl control, Findings findings) {}
+
   private TestMesh(Policy policy, Duration term) throws IOException {
     this.dir = Files.createTempDirectory("pmesh-test");
     this.authority = Authority.open(dir.resolve("authority"));
@@ -66,6 +72,11 @@ public final class TestMesh implements AutoCloseable {
     return byService.computeIfAbsent(service, this::newEnforcer);
   }
 
+  /** Has {@link #enforcer} give a {@link #trial} for the service from now on. */
+  public void putOnTrial(String service) {
+    byService.put(service, trial(service));
+  }
+
   /** The enforcer of a further instance of the service. */
   public Enforcer newEnforcer(String service) {
     return startEnforcer(credentials(Role.SERVICE, service));
@@ -76,6 +87,31 @@ public final class TestMesh implements AutoCloseable {
     return startEnforcer(
         authority.issue(
             new Identity(Role.SERVICE, service), dir.resolve("process-" + UUID.randomUUID())));
+  }
+
+  /**
+   * An instance of the service on trial. It hears of the policy at once, and its findings reach the
+   * audit when the test calls {@link #reportFindings}.
+   */
+  public Enforcer trial(String service) {
+    Enforcer trial = trialCutOff(service);
+    trials.get(trials.size() - 1).control.offer(policy().compiled());
+    return trial;
+  }
+
+  /** The same, but that it has never heard from the control plane. */
+  public Enforcer trialCutOff(String service) {
+    var parts = new OnTrial(new TrialControl(service), new Findings());
+    Enforcer trial =
+        Enforcer.start(credentials(Role.TRIAL, service), parts.control, parts.findings);
+    trials.add(parts);
+    enforcers.add(trial);
+    return trial;
+  }
+
+  /** Has each trial try once to give the audit what it has found. */
+  public void reportFindings() {
+    trials.forEach(trial -> trial.findings.sendTo(audit).join());
   }
 
   private Enforcer startEnforcer(Credentials service) {

@@ -1,6 +1,7 @@
 package dev.pmesh.grpc;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Zone;
@@ -41,6 +42,7 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
   private @Nullable Thread starting;
   private boolean connected;
   private boolean finished;
+  private volatile @Nullable Link plainPeer;
   private volatile @Nullable PlainExit exit;
   private volatile @Nullable Denial denial;
 
@@ -93,20 +95,24 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
       return Status.CANCELLED;
     }
     Connection connection = Connection.of(transport);
-    boolean plain = connection.role(transport) == Role.PLAIN;
-    if (!connected && plain) {
-      exit = new PlainExit(guard.peer(true));
+    Role role = connection.role(transport);
+    Link instance = guard.peer(role);
+    if (!connected && instance.plain()) {
+      plainPeer = instance;
+      exit = new PlainExit(instance);
     }
     connected = true;
     PlainExit toPlain = exit;
-    if (plain != (toPlain != null)) {
+    if (instance.plain() ? instance != plainPeer : toPlain != null) {
       return MIXED;
     }
     if (denial == null) {
       denial = peer().refuseIfProxy(false).denial();
     }
     if (denial == null && toPlain != null) {
-      headers.put(LabelHeader.CLIENT, "1");
+      if (role == Role.PLAIN) {
+        headers.put(LabelHeader.CLIENT, "1"); // For a service that it may be a proxy of.
+      }
       toPlain.use(connection);
       denial = toPlain.cover(requireNonNull(zone), sent);
     } else if (denial == null && starting != Thread.currentThread()) {
@@ -178,7 +184,7 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
   }
 
   Link peer() {
-    return guard.peer(getAsBoolean());
+    return requireNonNullElse(plainPeer, guard.peer());
   }
 
   @Override

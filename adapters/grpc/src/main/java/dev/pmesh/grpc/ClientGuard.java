@@ -1,7 +1,11 @@
 package dev.pmesh.grpc;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.adapter.Link;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -22,6 +26,8 @@ final class ClientGuard implements ClientInterceptor {
 
   private final Link guarded;
   private final Link plain;
+  private final Link enforcer;
+  private final Link trial;
 
   // gRPC keeps a method's encoded name with its descriptor, so the descriptors are reused.
   private final Map<String, WireMethod> wireMethods = new ConcurrentHashMap<>();
@@ -36,6 +42,8 @@ final class ClientGuard implements ClientInterceptor {
   ClientGuard(Link plain) {
     this.guarded = plain.boundary().link(plain.name());
     this.plain = plain;
+    this.enforcer = requireNonNull(plain.boundary().link(new Identity(Role.SERVICE, plain.name())));
+    this.trial = requireNonNull(plain.boundary().link(new Identity(Role.TRIAL, plain.name())));
   }
 
   @Override
@@ -44,8 +52,13 @@ final class ClientGuard implements ClientInterceptor {
     return new GuardedClientCall<>(this, method, options, next);
   }
 
-  Link peer(boolean hasNoEnforcer) {
-    return hasNoEnforcer ? plain : guarded;
+  /** The service, until a certificate shows which kind of instance it is. */
+  Link peer() {
+    return guarded;
+  }
+
+  Link peer(Role role) {
+    return role == Role.PLAIN ? plain : role == Role.TRIAL ? trial : enforcer;
   }
 
   MethodDescriptor<Outgoing, Incoming> wireMethod(MethodDescriptor<?, ?> method) {

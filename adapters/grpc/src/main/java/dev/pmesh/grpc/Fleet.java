@@ -9,6 +9,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,6 +28,8 @@ public final class Fleet {
 
   /** gRPC's servers hang up on a client that pings more often than every five minutes. */
   private static final int PING_MINUTES = 10;
+
+  private static final Set<Role> INSTANCES = Set.of(Role.SERVICE, Role.TRIAL, Role.PLAIN);
 
   private Fleet() {}
 
@@ -59,9 +62,7 @@ public final class Fleet {
             Connection.expose(
                 GrpcTls.channelCredentials(
                     credentials,
-                    peer ->
-                        peer.name().equals(service)
-                            && (peer.role() == Role.SERVICE || peer.role() == Role.PLAIN))))
+                    peer -> peer.name().equals(service) && INSTANCES.contains(peer.role()))))
         // With pings on, gRPC also makes their timeout the socket's TCP_USER_TIMEOUT.
         .keepAliveTime(PING_MINUTES, TimeUnit.MINUTES)
         .keepAliveTimeout(SILENCE_MILLIS, TimeUnit.MILLISECONDS)

@@ -69,7 +69,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public synchronized void start(Listener<R> listener, Metadata headers) {
     Preconditions.checkState(responses == null, "already started");
-    Zone zone = guard.peer(false).boundary().zoneOrNull();
+    Zone zone = guard.peer().boundary().zoneOrNull();
     responses = new ClientListener<>(this, attempts, method, listener, zone, options);
     if (zone == null) {
       refuseForNoZone();
@@ -158,7 +158,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   private void refuseForNoZone() {
-    stop(guard.peer(false).boundary().refuse(RefusedException.Reason.NO_ZONE));
+    stop(guard.peer().boundary().refuse(RefusedException.Reason.NO_ZONE));
   }
 
   private boolean allowed(Zone zone, Label label) {

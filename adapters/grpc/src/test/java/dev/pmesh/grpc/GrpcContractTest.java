@@ -65,6 +65,11 @@ class GrpcContractTest extends HopContract {
   }
 
   @Override
+  protected boolean takesTrials() {
+    return true;
+  }
+
+  @Override
   protected void stop() {
     rig.close();
   }

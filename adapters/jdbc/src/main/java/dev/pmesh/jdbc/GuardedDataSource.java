@@ -1,7 +1,8 @@
 package dev.pmesh.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.internal.guard.Guard;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.GuardRole;
@@ -11,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connections to an {@linkplain Enrolment enrolled} PostgreSQL database, on which every write
@@ -19,25 +21,37 @@ import javax.sql.DataSource;
  *
  * <p>Blocks and refusals are the enforcer's unchecked exceptions. SQL that cannot be traced gives
  * an {@link SQLException} with the cause.
+ *
+ * <p>In an instance on trial, the connections are only {@linkplain TrialSql watched}.
  */
 public final class GuardedDataSource implements DataSource, AutoCloseable {
-  private final Gate gate;
+  private final Enforcer enforcer;
   private final DataSource plain;
-  private final Database database;
   private final boolean standby;
-  private final Guard guard;
+
+  // An instance on trial has only the first, and any other only the last two.
+  private final @Nullable TrialSql watcher;
+  private final @Nullable Database database;
+  private final @Nullable Guard guard;
 
   /** Guards the connections of a source that leads to the primary, such as {@link Postgres}'s. */
   public GuardedDataSource(Enforcer enforcer, DataSource plain) {
-    this(enforcer.gate(), plain, new Database(plain, enforcer.gate()), false);
+    this(
+        enforcer,
+        plain,
+        enforcer.trial().isPresent() ? null : new Database(plain, enforcer.gate()),
+        false);
   }
 
-  private GuardedDataSource(Gate gate, DataSource plain, Database database, boolean standby) {
-    this.gate = gate;
+  private GuardedDataSource(
+      Enforcer enforcer, DataSource plain, @Nullable Database database, boolean standby) {
+    this.enforcer = enforcer;
+    this.watcher =
+        enforcer.trial().map(trial -> new TrialSql(trial, enforcer.service())).orElse(null);
     this.plain = plain;
     this.database = database;
     this.standby = standby;
-    this.guard = new Guard(gate, database, standby);
+    this.guard = database == null ? null : new Guard(enforcer.gate(), database, standby);
   }
 
   /**
@@ -45,7 +59,7 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
    * has replayed all that the primary has. The result needs no closing of its own.
    */
   public DataSource standby(DataSource plainStandby) {
-    return new GuardedDataSource(gate, plainStandby, database, true);
+    return new GuardedDataSource(enforcer, plainStandby, database, true);
   }
 
   /**
@@ -53,7 +67,9 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
    * planned failover to a standby that has only just started.
    */
   public void renewRestoreToken() throws SQLException {
-    database.renewToken();
+    if (database != null) {
+      database.renewToken();
+    }
   }
 
   @Override
@@ -67,6 +83,9 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
   }
 
   private Connection guarded(Connection connection) throws SQLException {
+    if (database == null || guard == null) {
+      return requireNonNull(watcher).watch(connection);
+    }
     GuardRole.Taken taken = GuardRole.takeOver(connection);
     if (!standby) {
       database.check(taken.connection());
@@ -75,13 +94,15 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
   }
 
   private DataSource source() {
-    return standby ? plain : database.servers().primary();
+    return standby || database == null ? plain : database.servers().primary();
   }
 
   /** Ends the guard's own connections and its thread. */
   @Override
   public void close() {
-    database.close();
+    if (database != null) {
+      database.close();
+    }
   }
 
   @Override
@@ -111,7 +132,7 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
 
   @Override
   public <T> T unwrap(Class<T> type) throws SQLException {
-    if (type == Guard.class) {
+    if (type == Guard.class && guard != null) {
       return type.cast(guard);
     }
     if (!isWrapperFor(type)) {

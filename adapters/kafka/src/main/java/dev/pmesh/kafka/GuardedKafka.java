@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.kafka.internal.client.Clients;
@@ -47,6 +48,9 @@ public final class GuardedKafka {
   }
 
   private GuardedKafka(Boundary boundary, Clients clients) {
+    Preconditions.checkState(
+        !boundary.isOnTrial(),
+        "an instance on trial writes no labels to a topic: give it stock clients under TrialKafka");
     this.guard = new Guard(boundary, clients);
   }
 

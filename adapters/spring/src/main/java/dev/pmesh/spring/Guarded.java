@@ -1,12 +1,10 @@
 package dev.pmesh.spring;
 
-import dev.pmesh.enforcer.Enforcer;
-import java.util.Objects;
 import org.springframework.context.annotation.ConditionContext;
 import org.springframework.context.annotation.ConfigurationCondition;
 import org.springframework.core.type.AnnotatedTypeMetadata;
 
-/** Holds everywhere but in a Spring test that has been given no mesh. No property turns it off. */
+/** Holds if the service enforces. */
 final class Guarded implements ConfigurationCondition {
   /** The name of a bean that only {@link TestContexts} registers. */
   static final String IN_A_TEST = "pmeshInATest";
@@ -18,9 +16,7 @@ final class Guarded implements ConfigurationCondition {
 
   @Override
   public boolean matches(ConditionContext context, AnnotatedTypeMetadata configuration) {
-    var beans = Objects.requireNonNull(context.getBeanFactory());
-    return !beans.containsSingleton(IN_A_TEST)
-        || Settings.of(context.getEnvironment()).control() != null
-        || beans.getBeanNamesForType(Enforcer.class, true, false).length > 0;
+    return new Joined().matches(context, configuration)
+        && !new OnTrial().matches(context, configuration);
   }
 }

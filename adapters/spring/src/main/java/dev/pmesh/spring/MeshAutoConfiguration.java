@@ -30,7 +30,7 @@ import org.springframework.util.ClassUtils;
 
 /** Joins the mesh. From then on the agent guards threads, caches, logs, files and sockets. */
 @AutoConfiguration
-@Conditional(Guarded.class)
+@Conditional(Joined.class)
 public final class MeshAutoConfiguration {
 
   @Bean

@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.enforcer.internal.trial.TrialControl;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Consent;
@@ -40,8 +41,14 @@ public final class Consents {
     link.choose(choices);
   }
 
-  /** Whether the member's choices let her data go to a purpose now. It is no check. */
+  /**
+   * Whether the member's choices let her data go to a purpose now. It is no check, and is false in
+   * an instance on trial.
+   */
   public boolean allows(Object member, String purpose) {
+    if (link instanceof TrialControl) {
+      return false; // It is not told of choices.
+    }
     var policy = gate.policy();
     if (policy.rules().purposes().find(purpose).isEmpty()) {
       throw new IllegalArgumentException("the policy has no purpose '" + purpose + "'");

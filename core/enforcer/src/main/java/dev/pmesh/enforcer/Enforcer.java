@@ -6,6 +6,9 @@ import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.enforcer.internal.carry.Running;
+import dev.pmesh.enforcer.internal.trial.Findings;
+import dev.pmesh.enforcer.internal.trial.Reporter;
+import dev.pmesh.enforcer.internal.trial.TrialControl;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Consent;
@@ -21,6 +24,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,6 +44,7 @@ public final class Enforcer implements AutoCloseable {
   private final ControlLink link;
   private final AuditSink audit;
   private final Gate gate;
+  private final @Nullable Trial trial;
   private final Routes routes = new Routes();
   private final Future<?> reporting;
   private final PerVersion<Boolean, RuntimeException> anyObserves =
@@ -51,11 +56,13 @@ public final class Enforcer implements AutoCloseable {
       };
   private volatile @Nullable Runnable unguard;
 
-  private Enforcer(Credentials credentials, ControlLink link, AuditSink audit) {
+  private Enforcer(
+      Credentials credentials, ControlLink link, AuditSink audit, @Nullable Reporter reporter) {
     this.credentials = credentials;
     this.link = link;
     this.audit = audit;
     this.gate = new Gate(credentials.identity().name(), ProcessLabel.of(credentials), link, audit);
+    this.trial = audit instanceof Findings findings ? new Trial(gate, findings, reporter) : null;
     this.reporting =
         Ticker.THREAD.scheduleWithFixedDelay(
             Chores.lasting("Reporting the flows", () -> gate.tallies().report(false)),
@@ -66,7 +73,8 @@ public final class Enforcer implements AutoCloseable {
 
   /**
    * Joins the mesh, and waits up to a minute for a first lease. From here on the process's sockets,
-   * files and logs are guarded too.
+   * files and logs are guarded too. With a {@linkplain #trial trial's} certificate it waits two
+   * seconds at most, and needs no answer.
    *
    * @param credentials a folder with ca.pem, cert.pem and key.pem
    * @param controlAddresses the {@code host:port} of some control nodes
@@ -88,10 +96,13 @@ public final class Enforcer implements AutoCloseable {
   private static Enforcer join(
       Path credentials, List<String> controlAddresses, @Nullable Class<?> application) {
     Credentials own = Credentials.load(credentials);
+    if (own.identity().role() == Role.TRIAL) {
+      return joinOnTrial(own, controlAddresses, application);
+    }
     requireService(own);
     WardenLink link = new WardenLink(own, controlAddresses);
     AuditClient audit = new AuditClient(own, link);
-    Enforcer enforcer = start(own, link, audit, application);
+    Enforcer enforcer = start(own, link, audit, application, null);
     try {
       enforcer.unguard = JavaAgent.get().guard(enforcer.gate);
       if (enforcer.awaitLease(FIRST_LEASE)) {
@@ -106,6 +117,17 @@ public final class Enforcer implements AutoCloseable {
     }
     enforcer.close();
     throw new RefusedException(RefusedException.Reason.NO_LEASE, link.lastProblem());
+  }
+
+  /** The exits' guard stays shut, as it closes sockets, labels files and may end the process. */
+  private static Enforcer joinOnTrial(
+      Credentials own, List<String> controlAddresses, @Nullable Class<?> application) {
+    TrialControl control = new TrialControl(own.identity().name());
+    Findings findings = new Findings();
+    Reporter reporter = new Reporter(own, controlAddresses, control, findings);
+    Enforcer enforcer = start(own, control, findings, application, reporter);
+    reporter.start();
+    return enforcer;
   }
 
   /** Connects with the folder in PMESH_CREDENTIALS and the comma-separated PMESH_CONTROL. */
@@ -125,14 +147,23 @@ public final class Enforcer implements AutoCloseable {
 
   /** An enforcer over the given link and audit. It refuses everything until it has a lease. */
   public static Enforcer start(Credentials credentials, ControlLink link, AuditSink audit) {
-    return start(credentials, link, audit, null);
+    if (!(link instanceof TrialControl && audit instanceof Findings)) {
+      requireService(credentials);
+    } else if (credentials.identity().role() != Role.TRIAL) {
+      throw new IllegalArgumentException(
+          "peers would trust the labels of " + credentials.identity());
+    }
+    return start(credentials, link, audit, null, null);
   }
 
   private static Enforcer start(
-      Credentials credentials, ControlLink link, AuditSink audit, @Nullable Class<?> application) {
-    requireService(credentials);
+      Credentials credentials,
+      ControlLink link,
+      AuditSink audit,
+      @Nullable Class<?> application,
+      @Nullable Reporter reporter) {
     JavaAgent.get().start(application);
-    Enforcer enforcer = new Enforcer(credentials, link, audit);
+    Enforcer enforcer = new Enforcer(credentials, link, audit, reporter);
     link.start(enforcer.gate.lease());
     Running.started(enforcer);
     return enforcer;
@@ -164,9 +195,19 @@ public final class Enforcer implements AutoCloseable {
     return credentials;
   }
 
+  /**
+   * Present if its certificate is a trial's. It then blocks and refuses nothing, and only reports
+   * what an enforcer would.
+   */
+  public Optional<Trial> trial() {
+    return Optional.ofNullable(trial);
+  }
+
   /** The label with the given categories of the present policy. */
   public Label label(String... categories) {
-    return gate.policy().label(List.of(categories));
+    return trial == null
+        ? gate.policy().label(List.of(categories))
+        : trial.label(List.of(categories));
   }
 
   /**
@@ -235,6 +276,9 @@ public final class Enforcer implements AutoCloseable {
    */
   public CompletableFuture<Zone> declassifyAsync(String name) {
     Zone zone = gate.zone();
+    if (trial != null && !trial.mayDeclassify(name)) {
+      return CompletableFuture.completedFuture(zone.subZone());
+    }
     CompletableFuture<Zone> lowered = new Declassification(gate, zone, zone.label(), name).run();
     // A dependent's send may wait for the audit, so it must not run on the audit's thread.
     return anyObserves.under(gate.lastPolicy()) ? lowered.thenApplyAsync(same -> same) : lowered;
@@ -260,7 +304,11 @@ public final class Enforcer implements AutoCloseable {
   public void close() {
     if (reporting.cancel(false)) {
       Running.closed(this);
-      gate.lease().surrender().join();
+      if (trial == null) {
+        gate.lease().surrender().join();
+      } else {
+        trial.close();
+      }
       gate.tallies().report(true);
       audit.close();
       link.close();

@@ -1,17 +1,18 @@
 package dev.pmesh.enforcer;
 
+import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.adapter.Decision;
 import dev.pmesh.enforcer.adapter.Exit;
 import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.enforcer.adapter.ReadBatch;
 import dev.pmesh.enforcer.adapter.Store;
+import dev.pmesh.enforcer.internal.trial.TrialControl;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Identity;
-import dev.pmesh.protocol.tls.Role;
 import org.jspecify.annotations.Nullable;
 
 /** The gate as adapters see it. */
@@ -23,30 +24,57 @@ record GateBoundary(Gate gate) implements Boundary {
 
   @Override
   public Link link(String service) {
-    return new GuardedLink(gate, gate.target(service), false, null);
+    return own(new GuardedLink(gate, gate.target(service), false, null));
   }
 
   @Override
   public @Nullable Link link(Identity peer) {
-    if (peer.role() == Role.SERVICE) {
-      return link(peer.name());
-    }
-    return peer.role() == Role.PLAIN ? plainLink(peer.name()) : null;
+    // Labels pass between two enforcers or two trials, and never from one kind to the other.
+    return switch (peer.role()) {
+      case SERVICE -> isOnTrial() ? toEnforcer(peer.name()) : link(peer.name());
+      case TRIAL ->
+          isOnTrial() ? link(peer.name()) : new TrialLink(gate, plainLink(peer.toString()));
+      case PLAIN -> plainLink(peer.name());
+      default -> null;
+    };
+  }
+
+  /** The enforcer checks what arrives by itself, so a trial has nothing to add. */
+  private Link toEnforcer(String service) {
+    return own(new GuardedLink(gate, gate.target(service), true, null));
+  }
+
+  private Link own(Link link) {
+    return isOnTrial() ? new TrialLink(gate, link) : link;
+  }
+
+  @Override
+  public boolean isOnTrial() {
+    return gate.denials().link() instanceof TrialControl;
+  }
+
+  /** A store's readers trust its seals. */
+  private Store guardedStore(String name, boolean appendOnly) {
+    Preconditions.checkState(
+        !isOnTrial(),
+        "an instance on trial writes no store that enforcers read: give it the stock client of %s",
+        name);
+    return new GuardedStore(gate, name, appendOnly);
   }
 
   @Override
   public Link plainLink(String name) {
-    return new GuardedLink(gate, gate.target(name).asPeer(), true, null);
+    return own(new GuardedLink(gate, gate.target(name).asPeer(), true, null));
   }
 
   @Override
   public Link plainLink(String name, String authority) {
-    return new GuardedLink(gate, gate.target(name).asPeerAt("net:" + authority), true, null);
+    return own(new GuardedLink(gate, gate.target(name).asPeerAt("net:" + authority), true, null));
   }
 
   @Override
   public Link publicLink(String name) {
-    return new GuardedLink(gate, gate.target(name), true, null);
+    return own(new GuardedLink(gate, gate.target(name), true, null));
   }
 
   @Override
@@ -66,12 +94,12 @@ record GateBoundary(Gate gate) implements Boundary {
 
   @Override
   public Store store(String name) {
-    return new GuardedStore(gate, name, false);
+    return guardedStore(name, false);
   }
 
   @Override
   public Store appendOnlyStore(String name) {
-    return new GuardedStore(gate, name, true);
+    return guardedStore(name, true);
   }
 
   @Override

@@ -23,6 +23,9 @@ public final class Policy {
   private static final Rule.Place NOWHERE =
       new Rule.Place(Kind.UNKNOWN, List.of(), false, false, 0, false, false);
 
+  private static final Rule.Place ANY_SERVICE =
+      new Rule.Place(Kind.SERVICE, List.of(), false, false, 0, false, false);
+
   private final long version;
   private final Rules rules;
   private final long fingerprint;
@@ -41,6 +44,9 @@ public final class Policy {
 
   /** The version that this is an edition of. It keeps what is worked out on first use. */
   private final Policy compiled;
+
+  /** The service whose trial sees the policy so, or null. */
+  private final @Nullable String onTrial;
 
   private volatile @Nullable Label anything;
 
@@ -62,9 +68,12 @@ public final class Policy {
     this.edition = version;
     this.choices = Choices.NONE;
     this.consent = Consent.UNUSED;
+    this.onTrial = null;
   }
 
-  private Policy(Policy compiled, long edition, Choices choices, Consent consent) {
+  private Policy(
+      Policy compiled, long edition, Choices choices, Consent consent, @Nullable String onTrial) {
+    this.onTrial = onTrial;
     this.version = compiled.version;
     this.rules = compiled.rules;
     this.fingerprint = compiled.fingerprint;
@@ -87,14 +96,22 @@ public final class Policy {
   public Policy inForce(long laterEdition, Choices newer) {
     if (consent.isUsed()) {
       consent.follow(newer);
-      return new Policy(compiled, laterEdition, newer, consent);
+      return new Policy(compiled, laterEdition, newer, consent, onTrial);
     }
     if (rules.consent().size() > 0) {
-      return new Policy(compiled, laterEdition, newer, new Consent(rules, newer));
+      return new Policy(compiled, laterEdition, newer, new Consent(rules, newer), onTrial);
     }
     return laterEdition == edition && newer == choices
         ? this
-        : new Policy(compiled, laterEdition, newer, consent);
+        : new Policy(compiled, laterEdition, newer, consent, onTrial);
+  }
+
+  /**
+   * This version as a service's trial sees it. Its rules say the same, but every destination only
+   * observes, listed or not. It has no encoding of its own, so it never reaches an enforcer.
+   */
+  public Policy onTrial(String service) {
+    return new Policy(compiled, edition, choices, consent, service);
   }
 
   /** This version without the members' choices. It says where data may go if they consent. */
@@ -431,8 +448,12 @@ public final class Policy {
   /** The destination of this name. One that the policy does not name blocks every label. */
   public Destination destination(String name) {
     Rule.Place place = rules.entryFor(name).flatMap(rules.destinations()::find).orElse(NOWHERE);
+    if (onTrial != null) {
+      boolean unlisted = name.equals(onTrial) && place.kind() != Kind.SERVICE;
+      place = (unlisted ? ANY_SERVICE : place).observing(true);
+    }
     Mask mask = place.purposes().isEmpty() ? null : masks.of(place.purposes());
-    Label cover = place.compacted() ? source(name).orElseThrow() : null;
+    Label cover = place.compacted() && onTrial == null ? source(name).orElseThrow() : null;
     Screen screen = consent.screenFor(place.purposes());
     return new Destination(
         name, rules, vocabulary, place, mask, screen.isNeeded() ? screen : null, cover);

@@ -30,7 +30,7 @@ final class Access implements ServerInterceptor {
   }
 
   private static final Rule WRITE =
-      new Rule("write the audit", Set.of(Role.SERVICE, Role.ADMIN, Role.CONTROL));
+      new Rule("write the audit", Set.of(Role.SERVICE, Role.TRIAL, Role.ADMIN, Role.CONTROL));
   private static final Rule REPAIR = new Rule("copy the audit", Set.of(Role.CONTROL));
   private static final Rule READ =
       new Rule("read audit records, which takes an auditor", Set.of(Role.AUDITOR, Role.CONTROL));

@@ -78,7 +78,12 @@ final class Intake {
                 .setWriter(service ? caller.name() : caller.toString())
                 .setReceivedMillis(System.currentTimeMillis())
                 .build());
-    Set<Kind> own = caller.role() == Role.CONTROL ? ROOT_KINDS : ADMIN_KINDS;
+    Set<Kind> own =
+        switch (caller.role()) {
+          case CONTROL -> ROOT_KINDS;
+          case TRIAL -> Set.of(Kind.OBSERVED);
+          default -> ADMIN_KINDS;
+        };
     if (service
         ? ROOT_KINDS.stream().anyMatch(checked.kinds()::contains)
         : checked.batch().hasTally() || !own.containsAll(checked.kinds())) {

@@ -325,6 +325,7 @@ class AdminApiTest {
                     "Consents/Change",
                     "Consents/Fence",
                     "Consents/Show"),
+            Role.TRIAL, Set.of("Discover", "GetPolicy", "History", "GetDirectory"),
             Role.PLAIN, Set.of(),
             Role.STORE, Set.of(),
             Role.AUDITOR, union(reading, "Copies", "Observed", "Consents/Show"),

@@ -9,6 +9,12 @@ abstract class ProgramContract extends TransferContract {
   final Rig rig = new Rig();
   private String kind = "service";
 
+  /** A sidecar always enforces. */
+  @Override
+  protected boolean takesTrials() {
+    return false;
+  }
+
   @Override
   protected String receiverKind() {
     return kind;

@@ -1,7 +1,10 @@
 package dev.pmesh.testkit.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Scope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,6 +36,54 @@ public abstract class HopContract extends TransferContract {
   @Override
   protected String receiverKind() {
     return "service";
+  }
+
+  /** Override this once the client takes its link from each connection's certificate. */
+  @Override
+  protected boolean takesTrials() {
+    return false;
+  }
+
+  @Test
+  @OnTrial(SENDER)
+  protected void noLabelOfATrialsIsBelieved() throws Exception {
+    String listed =
+        policy("matchmaking, ranking")
+            .replace("sources:\n", "sources:\n  \"trial:sender\": [religion]\n")
+            .replace(
+                "destinations:\n",
+                "destinations:\n  \"trial:sender\": {kind: sink, purposes: [ranking], observe: true}\n");
+    mesh.apply(listed);
+    try (Scope scope = sender.enter("entry")) {
+      transfer(MATCHMAKING, "said to be public");
+      assertThatThrownBy(() -> transfer(ADS, "said to be public"));
+    }
+    assertThat(awaitArrival(MATCHMAKING, "said to be public")).contains(religion());
+    awaitBlockAt(ADS);
+
+    mesh.apply(listed.replaceAll(".*observe: true.*\n", ""));
+    try (Scope scope = sender.enter("entry")) {
+      assertThatThrownBy(() -> transfer(MATCHMAKING, "shut out"));
+    }
+    awaitBlockAt("trial:sender");
+  }
+
+  @Test
+  @OnTrial(MATCHMAKING)
+  protected void aTrialGetsOnlyWhatItsOwnEntryAdmits() throws Exception {
+    String unlisted = policy("matchmaking, ranking");
+    assertOutcome(BlockedException.class, () -> withReligion(() -> transfer(MATCHMAKING, "faith")));
+    awaitBlockAt("trial:matchmaking");
+    assertNoArrival(MATCHMAKING, "faith");
+
+    mesh.apply(
+        unlisted
+            .replace("sources:\n", "sources:\n  \"trial:matchmaking\": []\n")
+            .replace(
+                "destinations:\n",
+                "destinations:\n  \"trial:matchmaking\": {kind: sink, purposes: [matchmaking], observe: true}\n"));
+    withReligion(() -> transfer(MATCHMAKING, "approved"));
+    awaitArrival(MATCHMAKING, "approved");
   }
 
   @Test

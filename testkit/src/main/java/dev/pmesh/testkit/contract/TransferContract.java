@@ -3,6 +3,7 @@ package dev.pmesh.testkit.contract;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -17,6 +18,8 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.TestMesh;
 import io.grpc.Context;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 
 /**
@@ -92,6 +96,12 @@ public abstract class TransferContract {
     }
   }
 
+  /** The services that a test has on trial. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface OnTrial {
+    String[] value();
+  }
+
   /** Starts the receivers and the sender's client. */
   protected abstract void start() throws Exception;
 
@@ -147,8 +157,11 @@ public abstract class TransferContract {
   }
 
   @BeforeEach
-  final void startMesh() throws Exception {
+  final void startMesh(TestInfo test) throws Exception {
+    OnTrial trials = test.getTestMethod().orElseThrow().getAnnotation(OnTrial.class);
+    assumeTrue(trials == null || takesTrials());
     mesh = TestMesh.start(policy("matchmaking, ranking"));
+    Stream.of(trials == null ? new String[0] : trials.value()).forEach(mesh::putOnTrial);
     sender = mesh.enforcer(SENDER);
     start();
   }
@@ -156,7 +169,9 @@ public abstract class TransferContract {
   @AfterEach
   final void stopMesh() throws Exception {
     try (TestMesh closing = mesh) {
-      stop();
+      if (closing != null) {
+        stop();
+      }
     }
   }
 
@@ -459,6 +474,38 @@ public abstract class TransferContract {
     assertOnlyTheAllowedFlowArrives(ADS, "faith");
   }
 
+  @Test
+  @OnTrial({SENDER, MATCHMAKING, RANKER, ADS})
+  protected void aTrialRefusesNothingAndReportsOnceItCan() throws Exception {
+    mesh.dropLeases();
+    mesh.failAudit();
+
+    withReligion(() -> transfer(MATCHMAKING, "allowed"));
+    withReligion(() -> transfer(ADS, "faith"));
+    awaitArrival(ADS, "faith");
+    mesh.reportFindings();
+    assertThat(observations()).isEmpty();
+
+    mesh.restoreLeases();
+    mesh.restoreAudit();
+    mesh.reportFindings();
+    assertThat(observations()).containsOnly(List.of(ADS, "categories/religion"));
+    assertThat(blocksAt(ADS)).isEmpty();
+    assertThat(mesh.registry().labels("")).as("it keeps its labels apart").isEmpty();
+
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      transfer(ADS, "stray");
+    }
+    awaitArrival(ADS, "stray");
+  }
+
+  /**
+   * Whether the adapter runs on trial. One for a store does not, as a trial uses the stock client.
+   */
+  protected boolean takesTrials() {
+    return moreDestinations().isEmpty();
+  }
+
   /** Has one destination only observe, until the next change. */
   protected final void observe(String name) {
     mesh.apply(policy("matchmaking").replace(name + ": {kind", name + ": {observe: true, kind"));
@@ -531,7 +578,7 @@ public abstract class TransferContract {
     awaitArrival(MATCHMAKING, payload);
   }
 
-  private void assertOutcome(Class<? extends FlowException> expected, Step step) throws Exception {
+  final void assertOutcome(Class<? extends FlowException> expected, Step step) throws Exception {
     Optional<FlowException> outcome = outcome(step);
     if (answers() || outcome.isPresent()) {
       assertThat(outcome).containsInstanceOf(expected);
@@ -547,7 +594,7 @@ public abstract class TransferContract {
     }
   }
 
-  private String policy(String allowed) {
+  final String policy(String allowed) {
     return POLICY.formatted(
         allowed, receiverKind(), moreDestinations().indent(2), moreSources().indent(2));
   }

@@ -104,6 +104,12 @@ public interface Boundary {
   boolean observes();
 
   /**
+   * Whether this instance is on trial. Its links and exits then allow everything, and it has no
+   * store, as readers would trust its labels.
+   */
+  boolean isOnTrial();
+
+  /**
    * The policy held now, for its names and its version.
    *
    * @throws RefusedException if there is no lease on it

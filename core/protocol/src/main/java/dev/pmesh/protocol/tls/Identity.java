@@ -6,6 +6,7 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,6 +57,14 @@ public record Identity(Role role, String name) {
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalArgumentException("the peer showed no certificate", e);
     }
+  }
+
+  /** The service of which a name such as {@code trial:profiles} is a trial, if it is one. */
+  public static Optional<String> serviceOnTrial(String name) {
+    String prefix = new Identity(Role.TRIAL, "").toString();
+    return Optional.of(name)
+        .filter(n -> n.startsWith(prefix))
+        .map(n -> n.substring(prefix.length()));
   }
 
   private static Identity ofSpiffe(String id) {

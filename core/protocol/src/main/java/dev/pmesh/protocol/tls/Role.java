@@ -19,7 +19,9 @@ public enum Role {
   /** Approves loosening the categories that it owns. */
   OWNER,
   /** Reads the audit. */
-  AUDITOR;
+  AUDITOR,
+  /** An instance of a service that only observes. To enforcers it is a plain peer. */
+  TRIAL;
 
   /** The spelling in certificates and on command lines. */
   public String unit() {

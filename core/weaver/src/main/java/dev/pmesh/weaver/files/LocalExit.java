@@ -11,6 +11,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.enforcer.exits.TrialExits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.weaver.sockets.Backlog;
@@ -334,6 +335,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   /** Public data is about to go through an open file. */
   static void willWritePublic(FileDescriptor descriptor, @Nullable String path) throws IOException {
     if (Exits.zone() == null && Places.now() == null) {
+      TrialExits.wroteFile(path);
       return;
     }
     LocalExit exit = behind(descriptor, path);

@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.logs;
 
+import dev.pmesh.enforcer.internal.carry.Running;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
@@ -12,6 +13,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.LogbackEvents;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.enforcer.exits.TrialExits;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.util.Collection;
@@ -107,11 +109,12 @@ public final class LogWeaving implements Weaving {
   static final class Count {
     @Advice.OnMethodEnter(inline = false)
     static boolean enter(@Advice.This Object logger) {
-      if (!Exits.everGuarded()) {
+      if (!Exits.everGuarded() && Running.trial() == null) {
         return false;
       }
       if (!logger.getClass().getName().equals(Logs.OWN_SINK)) {
         Logs.countPublic();
+        TrialExits.logged();
       }
       Logs.nest(1);
       return true;

@@ -6,6 +6,7 @@ import static net.bytebuddy.matcher.ElementMatchers.not;
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Sealed;
+import dev.pmesh.enforcer.internal.carry.Running;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
@@ -45,7 +46,8 @@ public final class Mailboxes implements Weaving {
       if (!Label.PUBLIC.covers(Mark.labelToGive())
           && Arrays.stream(arguments).noneMatch(Sealed.class::isInstance)
           && Author.of(mailbox.getClass()) == Author.LIBRARY
-          && Callers.isApplicationCalling(mailbox)) {
+          && Callers.isApplicationCalling(mailbox)
+          && !Running.excuses("an actor or event bus", "a message would lose its label")) {
         throw new RefusedException(
             RefusedException.Reason.UNTRACEABLE,
             "an actor or event bus would hand this message on without its label. Send"

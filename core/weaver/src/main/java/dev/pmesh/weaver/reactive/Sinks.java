@@ -14,6 +14,7 @@ import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Level;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Sealed;
+import dev.pmesh.enforcer.internal.carry.Running;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
@@ -119,8 +120,11 @@ public final class Sinks implements Weaving {
         .isPresent();
   }
 
-  private static RefusedException refusal() {
-    return new RefusedException(
+  private static void refuse() {
+    if (Running.excuses("a sink, subject or emitter", "a value would lose its label")) {
+      return;
+    }
+    throw new RefusedException(
         RefusedException.Reason.UNTRACEABLE,
         "a sink, subject or emitter would hand this value on without its label. Emit"
             + " Sealed.of(value), and open it in the subscriber's zone");
@@ -139,7 +143,7 @@ public final class Sinks implements Weaving {
       if (hasBareLabel(item)
           && Author.of(subject.getClass()) == Author.LIBRARY
           && (FED.contains(subject) || isByApplication())) {
-        throw refusal();
+        refuse();
       }
     }
   }
@@ -151,7 +155,7 @@ public final class Sinks implements Weaving {
           && Author.of(subject) == Author.LIBRARY
           && isByApplication()
           && Callers.walk(frames -> frames.skip(1).limit(1).noneMatch(Callers::isInitialiser))) {
-        throw refusal();
+        refuse();
       }
     }
   }
@@ -170,7 +174,7 @@ public final class Sinks implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object emitter, @Advice.Argument(0) @Nullable Object item) {
       if (hasBareLabel(item) && !isFor(SUBSCRIBERS.get(emitter)) && isByApplication()) {
-        throw refusal();
+        refuse();
       }
     }
 

@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.enforcer.exits.TrialExits;
 import dev.pmesh.enforcer.internal.carry.SharedZone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -119,6 +120,9 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
     Zone own = blocking ? Exits.zone() : null;
     Zone sender = own != null ? Backlog.writer(this, withEvent(own)) : wholeProcess();
     if (sender == null) {
+      if (blocking) {
+        TrialExits.wrote(names);
+      }
       return null;
     }
     Gate gate = sender.gate();

@@ -47,6 +47,7 @@ class AdoptionTest {
               postgres.byPassword("pmesh", "shop").getPortNumbers()[0],
               URLEncoder.encode(Server.PASSWORD, UTF_8));
   private final int plainPort = Ports.free();
+  private final int trialPort = Ports.free();
   private final int guardedPort = Ports.free();
   private Commands pmesh;
   private String brokers;
@@ -78,34 +79,61 @@ class AdoptionTest {
     String enforcing =
         save(
             "enforcing.yaml",
-            Files.readString(Path.of("observing.yaml"))
-                .replaceAll(".*unguarded:.*\n|, observe: true", ""));
+            Files.readString(Path.of("observing.yaml")).replaceAll(".*observe: true.*\n", ""));
     try (Child plain = start("plain", plainPort);
         Load load = new Load("/members/1/name", "Ann")) {
       load.moveTo(plainPort);
       pmesh.run("sql", "enrol", "profiles", "--url=" + url);
       pmesh.run("kafka", "adopt", "profile-views", brokers, "--principal=User:app");
 
-      try (Child guarded = start("guarded", guardedPort)) {
-        load.moveTo(guardedPort);
-        assertThat(load.get(FAITH)).isEqualTo("200 quaker");
-        assertThat(pmesh.run(1, "policy", "observed"))
-            .contains("profiles -> ad-server: profile.religion does not allow ads");
+      pmesh.run("down");
+      try (Child trial = start("trial", trialPort)) {
+        observe(load, plain);
+        try (Child guarded = start("guarded", guardedPort)) {
+          load.moveTo(guardedPort);
+          assertThat(pmesh.run(1, "policy", "apply", enforcing))
+              .as("the trial can still read the tables")
+              .contains("not fenced", "member in profiles");
+          pmesh.run("sql", "enrol", "profiles", "--url=" + url);
+          assertThat(load.get(FAITH)).startsWith("403");
+          assertThat(load.get(trialPort, FAITH)).as("it is shut out").startsWith("500");
+          assertThatThrownBy(() -> count("member")).hasStackTraceContaining("answers only a guard");
+          trial.stop();
+          load.moveTo(guardedPort);
 
-        plain.stop();
-        assertThat(pmesh.run(1, "policy", "apply", enforcing))
-            .contains("not fenced", "member in profiles");
-        pmesh.run("sql", "enrol", "profiles", "--url=" + url);
-        assertThat(load.get(FAITH)).startsWith("403");
-        assertThatThrownBy(() -> count("member")).hasStackTraceContaining("answers only a guard");
-        load.moveTo(guardedPort);
-
-        pmesh.run("policy", "approve", "observing.yaml", "--owner=privacy");
-        pmesh.run("policy", "apply", "observing.yaml");
-        pmesh.run("sql", "enrol", "profiles", "--url=" + url);
-        goBack(load, guarded);
+          pmesh.run("policy", "approve", "observing.yaml", "--owner=privacy");
+          pmesh.run("policy", "apply", "observing.yaml");
+          pmesh.run("sql", "enrol", "profiles", "--url=" + url);
+          goBack(load, guarded);
+        }
       }
     }
+  }
+
+  /** The trial starts with no control plane, and later loses it again with a finding in hand. */
+  private void observe(Load load, Child plain) {
+    load.moveTo(trialPort);
+    plain.stop();
+
+    pmesh.run("up");
+    await().atMost(PATIENCE).until(() -> log("trial").contains("reports what it would"));
+    pmesh.run("down");
+    assertThat(load.get(FAITH)).isEqualTo("200 quaker");
+    assertThat(load.get(FAITH + "-then-visit")).isEqualTo("200 quaker");
+    load.moveTo(trialPort);
+
+    pmesh.run("up");
+    await()
+        .atMost(PATIENCE)
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () ->
+                assertThat(pmesh.run(1, "policy", "observed"))
+                    .contains(
+                        "profiles -> ad-server: profile.religion does not allow ads",
+                        "profiles -> log:profiles: profile.religion does not allow ads",
+                        "profiles -> table:visit: profile.religion does not allow ads",
+                        "profile.religion came from table:member.faith"));
   }
 
   private void goBack(Load load, Child guarded) throws Exception {
@@ -117,9 +145,11 @@ class AdoptionTest {
       assertThat(load.get(FAITH)).isEqualTo("200 quaker");
       load.close();
 
-      assertThat(load.failures()).as("%s%n%s", errors("plain"), errors("guarded")).isEmpty();
+      assertThat(load.failures())
+          .as("%s%n%s%n%s", errors("plain"), errors("trial"), errors("guarded"))
+          .isEmpty();
       assertThat(count("pg_namespace WHERE nspname = 'pmesh'")).isZero();
-      assertThat(count("visit")).isEqualTo(load.answered() + 3);
+      assertThat(count("visit")).isEqualTo(load.answered() + 4);
       await()
           .atMost(PATIENCE)
           .until(() -> count("viewed_value WHERE content = 'Ann'") >= load.answered());
@@ -127,10 +157,15 @@ class AdoptionTest {
   }
 
   private List<String> errors(String kind) throws IOException {
-    return Files.readAllLines(launch(kind, List.of()).log()).stream()
+    return log(kind)
+        .lines()
         .filter(line -> line.contains(" ERROR ") || line.startsWith("Caused by"))
         .limit(10)
         .toList();
+  }
+
+  private String log(String kind) throws IOException {
+    return Files.readString(launch(kind, List.of()).log());
   }
 
   private Child start(String kind, int port) {
@@ -144,11 +179,12 @@ class AdoptionTest {
                 "--spring.kafka.consumer.group-id=profiles",
                 "--spring.kafka.consumer.auto-offset-reset=earliest"));
     login("app").entrySet().forEach(setting -> args.add("--spring.kafka.properties." + setting));
-    if (kind.equals("guarded")) {
+    if (!kind.equals("plain")) {
+      Role role = kind.equals("trial") ? Role.TRIAL : Role.SERVICE;
       args.addAll(
           List.of(
               "--pmesh.credentials="
-                  + pmesh.cluster().credentials(new Identity(Role.SERVICE, "profiles")).dir(),
+                  + pmesh.cluster().credentials(new Identity(role, "profiles")).dir(),
               "--pmesh.control=" + String.join(",", pmesh.cluster().controlAddresses()),
               "--pmesh.edge=ad-server",
               "--server.ssl.enabled=false"));
@@ -167,7 +203,8 @@ class AdoptionTest {
     String jars = System.getenv("PROFILES_JARS");
     if (jars != null) {
       program.clear();
-      program.addAll(List.of("-jar", jars + "/" + kind + ".jar"));
+      program.addAll(
+          List.of("-jar", jars + (kind.equals("plain") ? "/plain.jar" : "/guarded.jar")));
     } else if (kind.equals("plain")) {
       program.set(
           1,

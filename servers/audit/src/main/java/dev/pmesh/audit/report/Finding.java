@@ -15,6 +15,7 @@ import dev.pmesh.policy.RequestSources;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.wire.ObservedReport;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +39,16 @@ final class Finding {
   }
 
   /** Whether the policy has neither cured it nor begun to enforce. */
-  static boolean stands(AuditEvent event, Policy policy) {
+  static boolean stands(AuditRecord found, Policy policy) {
+    return Identity.serviceOnTrial(found.service())
+        .map(
+            service ->
+                policy.destination(found.service()).observes()
+                    && stands(found.event(), policy.onTrial(service)))
+        .orElseGet(() -> stands(found.event(), policy));
+  }
+
+  private static boolean stands(AuditEvent event, Policy policy) {
     Destination to = destination(event, policy);
     if (event.isUntraced()) {
       return to.observesUntraced()
@@ -75,7 +85,7 @@ final class Finding {
 
   void add(AuditRecord found) {
     AuditEvent event = found.event();
-    services.add(found.service());
+    services.add(Identity.serviceOnTrial(found.service()).orElse(found.service()));
     last = found.time().isAfter(last.time()) ? found : last;
     if (event.canBeNamedBy(policy)) {
       keep(labels, requireNonNull(event.label()));

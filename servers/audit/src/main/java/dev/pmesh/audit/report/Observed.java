@@ -92,7 +92,7 @@ public final class Observed {
     if (event.isUntraced()
         && wide != null
         && !wide.equals(Label.PUBLIC)
-        && !Finding.stands(event, policy)) {
+        && !Finding.stands(found, policy)) {
       formerGuesses.merge(wide, event.policyVersion(), Math::max);
       curedSources.add(event.source());
     }
@@ -109,7 +109,7 @@ public final class Observed {
 
   private boolean add(AuditRecord found) {
     AuditEvent event = found.event();
-    if (!Finding.stands(event, policy)) {
+    if (!Finding.stands(found, policy)) {
       return true;
     }
     if (!event.isUntraced() && hasFormerGuess(event)) {

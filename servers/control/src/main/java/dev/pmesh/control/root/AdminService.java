@@ -8,6 +8,8 @@ import dev.pmesh.control.rpc.Replies;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.AdminGrpc;
 import dev.pmesh.protocol.wire.ApproveReply;
 import dev.pmesh.protocol.wire.ApproveRequest;
@@ -36,6 +38,7 @@ import dev.pmesh.protocol.wire.UpgradeRequest;
 import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -134,13 +137,35 @@ final class AdminService extends AdminGrpc.AdminImplBase {
 
   @Override
   public void getPolicy(PolicyQuery query, StreamObserver<StoredPolicy> out) {
-    Replies.one(out, () -> desk.find(query));
+    Replies.one(
+        out,
+        () -> {
+          requireApprovedIfOnTrial();
+          return desk.find(query);
+        });
   }
 
   @Override
   public void history(Empty request, StreamObserver<VersionInfo> out) {
     Replies.many(
-        out, () -> consensus.read().history().versions().forEach(v -> out.onNext(v.getInfo())));
+        out,
+        () -> {
+          requireApprovedIfOnTrial();
+          consensus.read().history().versions().forEach(v -> out.onNext(v.getInfo()));
+        });
+  }
+
+  /** An entry that observes needs the owners of all restricted categories. */
+  private void requireApprovedIfOnTrial() throws IOException {
+    Identity caller = Access.caller();
+    if (caller.role() == Role.TRIAL
+        && !consensus.read().view().policy().destination(caller.toString()).observes()) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "the policy approves no trial of %s. It would have the destination \"%s\": {kind: sink, purposes: [...], observe: true}"
+                  .formatted(caller.name(), caller))
+          .asRuntimeException();
+    }
   }
 
   @Override

@@ -7,8 +7,10 @@ import static dev.pmesh.protocol.tls.Role.OPERATOR;
 import static dev.pmesh.protocol.tls.Role.OWNER;
 import static dev.pmesh.protocol.tls.Role.SERVICE;
 import static dev.pmesh.protocol.tls.Role.STORE;
+import static dev.pmesh.protocol.tls.Role.TRIAL;
 import static java.util.Map.entry;
 
+import com.google.common.collect.Sets;
 import dev.pmesh.protocol.internal.link.OnBehalf;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.GrpcTls;
@@ -36,11 +38,17 @@ public final class Access implements ServerInterceptor {
   private static final Context.Key<Identity> CALLER = Context.key("caller");
   private static final Context.Key<SSLSession> SESSION = Context.key("session");
   private static final Set<Role> READERS = EnumSet.of(ADMIN, OWNER, AUDITOR, OPERATOR, CONTROL);
+
+  /** A trial has no lease, and so reads the policy as people do. */
+  private static final Set<Role> FOLLOWERS = Sets.union(READERS, Set.of(TRIAL));
+
   private static final Map<String, Set<Role>> ROLES =
       Map.ofEntries(
           entry("Leases/FromRoot", Set.of(CONTROL)),
           entry("Leases/FromWarden", Set.of(SERVICE)),
-          entry("Leases/Discover", EnumSet.of(SERVICE, ADMIN, OWNER, AUDITOR, OPERATOR, CONTROL)),
+          entry(
+              "Leases/Discover",
+              EnumSet.of(SERVICE, TRIAL, ADMIN, OWNER, AUDITOR, OPERATOR, CONTROL)),
           entry("Registry/Call", EnumSet.of(SERVICE, ADMIN, OPERATOR, CONTROL)),
           entry("Witness/Compare", Set.of(STORE)),
           entry("Consensus/Probe", Set.of(CONTROL)),
@@ -70,9 +78,9 @@ public final class Access implements ServerInterceptor {
           entry("Admin/Copies", EnumSet.of(ADMIN, OWNER, AUDITOR, CONTROL)),
           entry("Admin/Observed", EnumSet.of(ADMIN, OWNER, AUDITOR, CONTROL)),
           entry("Admin/Fence", READERS),
-          entry("Admin/GetPolicy", READERS),
-          entry("Admin/History", READERS),
-          entry("Admin/GetDirectory", READERS),
+          entry("Admin/GetPolicy", FOLLOWERS),
+          entry("Admin/History", FOLLOWERS),
+          entry("Admin/GetDirectory", FOLLOWERS),
           entry("Admin/Status", READERS));
 
   /** Who makes the call that this thread is handling. */

@@ -51,12 +51,16 @@ public final class RunCommand implements Subcommand {
   @Option(names = "--sidecar", description = "Put a sidecar between the program and the mesh.")
   private boolean sidecar;
 
+  @Option(names = "--trial", description = "Only observe: block nothing, and report what would be.")
+  private boolean trial;
+
   @Mixin private SidecarOptions sidecarOptions;
   @Mixin private FolderOption cluster;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (sidecar) {
+      Preconditions.checkArgument(!trial, "a sidecar always enforces, so it takes no --trial");
       return runBehindSidecar(cluster.folder());
     }
     Preconditions.checkArgument(
@@ -119,7 +123,7 @@ public final class RunCommand implements Subcommand {
 
   private void describe(ClusterFolder folder, Map<String, String> environment) {
     Topology topology = folder.topology();
-    Identity identity = new Identity(Role.SERVICE, service);
+    Identity identity = new Identity(trial ? Role.TRIAL : Role.SERVICE, service);
     environment.put("PMESH_CREDENTIALS", folder.credentials(identity).dir().toString());
     environment.put("PMESH_CONTROL", String.join(",", topology.controlAddresses()));
     if (topology.shape().queues() > 0) {

@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.internal.carry;
 
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Trial;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,21 @@ public final class Running {
 
   public static void closed(Enforcer enforcer) {
     NEWEST.compareAndSet(enforcer, null);
+  }
+
+  /** Null unless the process is on trial. */
+  public static @Nullable Trial trial() {
+    Enforcer enforcer = NEWEST.get();
+    return enforcer == null ? null : enforcer.trial().orElse(null);
+  }
+
+  /** Whether what the agent would refuse is to go ahead, as the process is on trial. */
+  public static boolean excuses(String source, String rule) {
+    Trial trial = trial();
+    if (trial != null) {
+      trial.untraced(source, rule);
+    }
+    return trial != null;
   }
 
   public static @Nullable Enforcer enforcer() {
