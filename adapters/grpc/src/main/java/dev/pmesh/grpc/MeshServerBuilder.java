@@ -135,7 +135,12 @@ public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerB
   private static ServerServiceDefinition guard(
       ServerServiceDefinition service, List<ServerInterceptor> chain) {
     List<ServerMethodDefinition<Incoming, Outgoing>> methods =
-        service.getMethods().stream().map(method -> guard(method, chain)).toList();
+        service.getMethods().stream()
+            .map(
+                method ->
+                    HealthProbe.before(
+                        method, guard(method, chain), transport -> transport.get(CALLER)))
+            .toList();
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(service.getServiceDescriptor().getName())
             .setSchemaDescriptor(service.getServiceDescriptor().getSchemaDescriptor());

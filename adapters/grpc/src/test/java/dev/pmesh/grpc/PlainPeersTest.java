@@ -60,6 +60,34 @@ class PlainPeersTest extends MeshFixture {
   }
 
   @Test
+  void aProbeGetsAStateWithNoLeaseAndNothingElse() throws IOException {
+    var check = Rig.UNARY.toBuilder().setFullMethodName("grpc.health.v1.Health/Check").build();
+    String serving = "\b\1";
+    ServerServiceDefinition health =
+        ServerServiceDefinition.builder("grpc.health.v1.Health")
+            .addMethod(
+                check,
+                ServerCalls.asyncUnaryCall(
+                    (asked, replies) -> {
+                      if (asked.equals("fail")) {
+                        replies.onError(Status.INTERNAL.withDescription("quaker").asException());
+                      } else {
+                        replies.onNext(asked.isEmpty() ? serving : serving + "quaker");
+                        replies.onCompleted();
+                      }
+                    }))
+            .build();
+    Channel prober = plainCaller("unlisted", health);
+    Function<String, String> ask =
+        name -> ClientCalls.blockingUnaryCall(prober, check, CallOptions.DEFAULT, name);
+    mesh.dropLeases();
+
+    assertThat(ask.apply("")).isEqualTo(serving);
+    assertThat(ask.apply("chatty")).isEmpty();
+    assertThatThrownBy(() -> ask.apply("fail")).hasMessage("UNKNOWN");
+  }
+
+  @Test
   void aPlainCallersRequestHasTheLabelOfItsSource() throws IOException {
     ServerServiceDefinition service =
         Rig.answering(request -> request + mesh.policy().categories(Zone.current().label()));

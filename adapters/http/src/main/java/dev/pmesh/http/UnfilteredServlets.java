@@ -16,6 +16,9 @@ import net.bytebuddy.asm.Advice;
  */
 @AutoService(Weaving.class)
 public final class UnfilteredServlets implements Weaving {
+  /** The attribute of a request whose whole reply another filter of the mesh's checks. */
+  public static final String CHECKED = UnfilteredServlets.class.getName() + ".checked";
+
   @Override
   public void declare(Weaver weaver) {
     weaver.advise(
@@ -25,7 +28,9 @@ public final class UnfilteredServlets implements Weaving {
   static final class Serve {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) Object request) {
-      if (request instanceof ServletRequest served && Reply.to(served) == null) {
+      if (request instanceof ServletRequest served
+          && Reply.to(served) == null
+          && served.getAttribute(CHECKED) == null) {
         Accepted.unfiltered(served.getLocalPort());
       }
     }

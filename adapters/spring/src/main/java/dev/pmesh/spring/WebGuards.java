@@ -3,9 +3,6 @@ package dev.pmesh.spring;
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshFilter;
-import jakarta.servlet.DispatcherType;
-import jakarta.servlet.Filter;
-import java.util.EnumSet;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
@@ -29,8 +26,6 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
-import org.springframework.core.Ordered;
-import org.springframework.core.PriorityOrdered;
 import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
 
@@ -43,8 +38,13 @@ public final class WebGuards {
   @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
   static class Servlets {
     @Bean
+    FilterRegistrationBean<Probes> pmeshProbes(Enforcer enforcer, ApplicationContext beans) {
+      return new FirstFilter<>(new Probes(beans, enforcer, false), 0);
+    }
+
+    @Bean
     FilterRegistrationBean<MeshFilter> pmeshFilter(Enforcer enforcer, Environment environment) {
-      return new First<>(filter(enforcer, environment), 0);
+      return new FirstFilter<>(filter(enforcer, environment), 1);
     }
 
     static MeshFilter filter(Enforcer enforcer, Environment environment) {
@@ -54,7 +54,7 @@ public final class WebGuards {
 
     @Bean
     FilterRegistrationBean<RefusedRequests> pmeshRefusedRequests() {
-      return new First<>(new RefusedRequests(), 1);
+      return new FirstFilter<>(new RefusedRequests(), 2);
     }
 
     @Bean
@@ -64,23 +64,13 @@ public final class WebGuards {
         for (var each : new ServletContextInitializerBeans(beans)) {
           if (each instanceof AbstractFilterRegistrationBean<?> first && first.isEnabled()) {
             Preconditions.checkState(
-                first instanceof First,
+                first instanceof FirstFilter,
                 "the filter %s would see requests before the mesh has checked them: give it an order after Ordered.HIGHEST_PRECEDENCE",
                 first.getFilterName());
             return;
           }
         }
       };
-    }
-
-    /** Spring sorts this before the application's own, even those of the highest precedence. */
-    private static final class First<F extends Filter> extends FilterRegistrationBean<F>
-        implements PriorityOrdered {
-      First(F filter, int place) {
-        super(filter);
-        setOrder(Ordered.HIGHEST_PRECEDENCE + place);
-        setDispatcherTypes(EnumSet.allOf(DispatcherType.class));
-      }
     }
 
     /**

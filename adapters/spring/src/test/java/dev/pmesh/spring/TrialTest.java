@@ -1,14 +1,12 @@
 package dev.pmesh.spring;
 
-import static org.awaitility.Awaitility.await;
-import org.springframework.test.web.reactive.server.WebTestClient;
-import org.springframework.web.server.WebHandler;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.TestMesh;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -20,11 +18,13 @@ import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Import;
+import org.springframework.test.web.reactive.server.WebTestClient;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.reactive.function.client.WebClient;
+import org.springframework.web.server.WebHandler;
 
 /** Services on trial that call each other over plain HTTP, with Boot's own clients. */
 class TrialTest {
@@ -126,8 +126,12 @@ class TrialTest {
     String port = profiles.substring(profiles.lastIndexOf(':') + 1);
     assertThat(get(profiles + "/web?from=" + ads + "/faith")).isEqualTo("quaker");
     // The reply may arrive before its filter has returned.
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(() ->
-    assertThat(findings()).contains("profiles -> port:" + port + ": unknown-destination"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(findings())
+                    .contains("profiles -> port:" + port + ": unknown-destination"));
   }
 
   @Test

@@ -284,6 +284,11 @@ public final class Enforcer implements AutoCloseable {
     return anyObserves.under(gate.lastPolicy()) ? lowered.thenApplyAsync(same -> same) : lowered;
   }
 
+  /** Its counts of checks and refusals, and its lease, for a monitor. */
+  public Vitals vitals() {
+    return gate.tallies().vitals();
+  }
+
   /** Members' choices of purposes. */
   public Consents consent() {
     return new Consents(gate, link);

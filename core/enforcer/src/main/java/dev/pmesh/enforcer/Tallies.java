@@ -28,6 +28,7 @@ final class Tallies {
   private final Target self;
   private final Lease lease;
   private final AuditSink audit;
+  private final Vitals vitals;
   private long fromMillis = System.currentTimeMillis();
   private long answered = Lease.NO_ROLL_CALL;
 
@@ -35,12 +36,17 @@ final class Tallies {
     this.self = self;
     this.lease = lease;
     this.audit = audit;
+    this.vitals = new Vitals(lease);
     // The first call also takes the system properties, before any request can set one.
     ExitNames.admit(self.name());
   }
 
   FlowCounter flows() {
     return flows;
+  }
+
+  Vitals vitals() {
+    return vitals;
   }
 
   void refused(RefusedException.Reason reason) {
@@ -56,7 +62,8 @@ final class Tallies {
     Map<String, Long> refused = new HashMap<>();
     refusals.forEach(
         (reason, count) ->
-            refused.put(reason.name().toLowerCase(Locale.ROOT), count.sumThenReset()));
+            refused.put(
+                reason.name().toLowerCase(Locale.ROOT), vitals.add(reason, count.sumThenReset())));
     refused.values().removeIf(count -> count == 0);
     long uncounted = flows.collectUncounted();
     long now = Math.max(fromMillis, System.currentTimeMillis());
@@ -82,6 +89,7 @@ final class Tallies {
     List<FlowCount> counts = new ArrayList<>();
     Set<String> disguised = new HashSet<>();
     for (FlowCounter.Counted counted : flows.collect()) {
+      vitals.add(counted.flow());
       FlowCount flow = ExitNames.veil(counted.flow().namedBy(policy), policy);
       String to = flow.destination();
       Kind declared = policy.destination(to).kind();

@@ -1,6 +1,5 @@
 package dev.pmesh.weaver.logs;
 
-import dev.pmesh.enforcer.internal.carry.Running;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
@@ -14,6 +13,7 @@ import dev.pmesh.enforcer.exits.LogbackEvents;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.enforcer.exits.TrialExits;
+import dev.pmesh.enforcer.internal.carry.Running;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.util.Collection;

@@ -1,9 +1,11 @@
 package dev.pmesh.weaver.meters;
 
+import static net.bytebuddy.matcher.ElementMatchers.nameStartsWith;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
+import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.exits.Literals;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
@@ -48,7 +51,11 @@ public final class Meters implements Weaving {
   private static final Members PARENT = new Members("syntheticAssociation");
   private static final Members KEY = new Members("getKey");
   private static final Members VALUE = new Members("getValue");
-  private static final Members SCRAPED = new Members("getPrometheusRegistry");
+
+  /** For each of Prometheus's registries, the labels of its meters' names and tags, by name. */
+  private static final Map<Object, Map<Object, Label>> TAGGED = new MapMaker().weakKeys().makeMap();
+
+  private static final ThreadLocal<@Nullable Label> BEING_ADDED = new ThreadLocal<>();
 
   @Override
   public void declare(Weaver weaver) {
@@ -56,8 +63,8 @@ public final class Meters implements Weaving {
     weaver.advise(REGISTRY, namedOneOf("mapId", "getMappedId"), Register.class);
     weaver.advise(REGISTRY, named("getMeters"), GetAll.class);
     weaver.advise(REGISTRY, named("forEachMeter"), ForEach.class);
-    weaver.advise(
-        "io.prometheus.metrics.model.registry.PrometheusRegistry", named("scrape"), Scrape.class);
+    weaver.advise(PROMETHEUS, named("applyToCollector"), Collect.class);
+    weaver.advise(Scrapes.COLLECTOR, nameStartsWith("add"), AddChild.class);
   }
 
   /** The call of woven code that is for the meter with this id, if there is one. */
@@ -113,7 +120,9 @@ public final class Meters implements Weaving {
       if (!Label.PUBLIC.covers(label)) {
         ledger = Ledger.open(meters);
         if (isPrometheus(registry.getClass())) {
-          Mark.of(SCRAPED.of(registry)).join(label);
+          TAGGED
+              .computeIfAbsent(registry, first -> new ConcurrentHashMap<>())
+              .merge(NAME.of(id), label, Label::join);
         }
       }
       DirectCall call = callFor(given);
@@ -190,7 +199,33 @@ public final class Meters implements Weaving {
     }
   }
 
-  /** Prometheus keeps its own list of the meters, so a scrape has them all. */
+  /**
+   * Prometheus keeps its own list of the meters, in a collector for each name. That gets their
+   * labels, so that a scrape can leave it out.
+   */
+  static final class Collect {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object registry, @Advice.Argument(0) Object id) {
+      BEING_ADDED.set(TAGGED.getOrDefault(registry, Map.of()).get(NAME.of(id)));
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit() {
+      BEING_ADDED.remove();
+    }
+  }
+
+  static final class AddChild {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object collector) {
+      Label label = BEING_ADDED.get();
+      if (label != null) {
+        Mark.of(collector).join(label);
+      }
+    }
+  }
+
+  /** Whoever reads a meter, or all those of a registry, gains its label. */
   static final class Scrape {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object registry) {

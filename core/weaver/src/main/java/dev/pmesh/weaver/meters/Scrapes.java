@@ -19,12 +19,13 @@ import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves out of a Prometheus scrape the meters with amounts that its reader may not have. To block
- * it would lose all the others.
+ * Leaves out of a Prometheus scrape the meters with amounts or tags that its reader may not have.
+ * To block it would lose all the others.
  */
 @AutoService(Weaving.class)
 public final class Scrapes implements Weaving {
   static final String REGISTRY = "io.prometheus.metrics.model.registry.PrometheusRegistry";
+  static final String COLLECTOR = "io.micrometer.prometheusmetrics.MicrometerCollector";
   static final String METRIC = "io.prometheus.metrics.core.metrics.StatefulMetric";
   static final String INFO = "io.prometheus.metrics.core.metrics.Info";
   private static final Members METADATA = new Members("getMetadata");
@@ -44,8 +45,7 @@ public final class Scrapes implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     weaver.advise(REGISTRY, named("scrape"), Scrape.class);
-    for (String collector :
-        List.of("io.micrometer.prometheusmetrics.MicrometerCollector", METRIC, INFO)) {
+    for (String collector : List.of(COLLECTOR, METRIC, INFO)) {
       weaver.adviseIfPresent(collector, named("collect"), Collect.class);
     }
   }

@@ -72,8 +72,22 @@ final class Batch {
     return over.getAsBoolean();
   }
 
-  /** Exports it in a zone of its own. Gives the exporter's result, unless it was blocked. */
+  /** Exports it, or else what is left of its spans without their data. Gives the result. */
   Optional<Object> export(Gate gate, Object exporter, Method export) throws Throwable {
+    Optional<Object> whole = attempt(gate, exporter, export);
+    // An exporter that waits for its collector takes a denial for any failure.
+    boolean failed =
+        whole.isEmpty() || (isOver() && !(boolean) Reflected.call(whole.get(), "isSuccess"));
+    if (!failed || Label.PUBLIC.covers(label)) {
+      return whole;
+    }
+    Batch bare = new Batch();
+    items.forEach(item -> WithheldSpan.of(item).ifPresent(bare.items::add));
+    return bare.items.isEmpty() ? whole : bare.attempt(gate, exporter, export);
+  }
+
+  /** Exports it in a zone of its own. Gives the exporter's result, unless it was blocked. */
+  private Optional<Object> attempt(Gate gate, Object exporter, Method export) throws Throwable {
     Batch outer = EXPORTING.get();
     EXPORTING.set(this);
     try (Scope own = gate.open(label, Spans.ORIGIN, null).bind()) {

@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.weaver.MeshFixture;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.kafka.KafkaClientMetrics;
@@ -118,7 +119,15 @@ class MetersTest extends MeshFixture {
     assertRaises(() -> both.forEachMeter(meter -> {}));
     assertRaises(() -> assertThat(prometheus.scrape()).contains("A FAITH"));
     assertRaises(prometheus.getPrometheusRegistry()::scrape);
-    assertRefused(RefusedException.Reason.NO_ZONE, prometheus::scrape);
+    both.counter("started").increment(7);
+    request(() -> both.more().longTaskTimer("of." + faith().replace(' ', '.')));
+    request(() -> both.more().counter("believers", Tags.of("faith", faith()), 7));
+    assertThat(prometheus.scrape()).contains("started_total 7").doesNotContainIgnoringCase("faith");
+    assertDoesNotRaise(
+        () -> {
+          Zone.current().repliesTo(gate.target("ads"));
+          assertThat(prometheus.scrape()).contains("started").doesNotContainIgnoringCase("faith");
+        });
   }
 
   @Test

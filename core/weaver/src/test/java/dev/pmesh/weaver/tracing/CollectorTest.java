@@ -12,10 +12,17 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
+import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.StatusCode;
+import io.opentelemetry.api.trace.TraceFlags;
+import io.opentelemetry.api.trace.TraceState;
+import io.opentelemetry.context.Context;
 import io.opentelemetry.exporter.otlp.http.metrics.OtlpHttpMetricExporter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.data.DelegatingSpanData;
@@ -26,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +91,42 @@ class CollectorTest {
               .replace("allow: [matchmaking, ads]", "allow: [matchmaking]"));
       assertThat(exported(tracing)).containsExactly("home");
     }
+  }
+
+  @Test
+  void aForbiddenSpanKeepsItsPlaceInTheTraceAndNothingElse() {
+    var service = Resource.builder().put("service.name", "<<profiles>>").build();
+    var batches = BatchSpanProcessor.builder(exporter()).setScheduleDelay(Duration.ofDays(1));
+    try (var tracing =
+        SdkTracerProvider.builder()
+            .setResource(service)
+            .addSpanProcessor(batches.build())
+            .build()) {
+      try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+          Scope request = app.enforcer.enter("faith")) {
+        TraceState state = TraceState.builder().put("faith", "<<state>>").build();
+        SpanContext parent =
+            SpanContext.create("1".repeat(32), hex("<<from>>"), TraceFlags.getSampled(), state);
+        Attributes some = Attributes.builder().put("<<key>>", "<<value>>").build();
+        tracing
+            .get("<<scope>>")
+            .spanBuilder("<<name>>")
+            .setParent(Context.root().with(Span.wrap(parent)))
+            .addLink(parent, some)
+            .startSpan()
+            .setAllAttributes(some)
+            .addEvent("<<event>>")
+            .setStatus(StatusCode.ERROR, "<<status>>")
+            .end();
+      }
+      tracing.shutdown().join(1, TimeUnit.MINUTES);
+    }
+    collector.toHandle().destroy();
+    assertThat(arrived.lines()).containsExactly("profiles", "from");
+  }
+
+  private static String hex(String text) {
+    return HexFormat.of().formatHex(text.getBytes(ISO_8859_1));
   }
 
   @Test
