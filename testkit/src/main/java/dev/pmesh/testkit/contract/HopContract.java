@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -44,9 +47,13 @@ public abstract class HopContract extends TransferContract {
     return false;
   }
 
-  @Test
+  @TestFactory
   @OnTrial(SENDER)
-  protected void noLabelOfATrialsIsBelieved() throws Exception {
+  protected Stream<DynamicTest> noLabelOfATrialsIsBelieved() {
+    return ifItTakesTrials(this::sendFromATrial);
+  }
+
+  private void sendFromATrial() throws Exception {
     String listed =
         policy("matchmaking, ranking")
             .replace("sources:\n", "sources:\n  \"trial:sender\": [religion]\n")
@@ -68,9 +75,13 @@ public abstract class HopContract extends TransferContract {
     awaitBlockAt("trial:sender");
   }
 
-  @Test
+  @TestFactory
   @OnTrial(MATCHMAKING)
-  protected void aTrialGetsOnlyWhatItsOwnEntryAdmits() throws Exception {
+  protected Stream<DynamicTest> aTrialGetsOnlyWhatItsOwnEntryAdmits() {
+    return ifItTakesTrials(this::sendToATrial);
+  }
+
+  private void sendToATrial() throws Exception {
     String unlisted = policy("matchmaking, ranking");
     assertOutcome(BlockedException.class, () -> withReligion(() -> transfer(MATCHMAKING, "faith")));
     awaitBlockAt("trial:matchmaking");

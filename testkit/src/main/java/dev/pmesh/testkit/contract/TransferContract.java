@@ -3,7 +3,6 @@ package dev.pmesh.testkit.contract;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -34,7 +33,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 
@@ -159,7 +160,9 @@ public abstract class TransferContract {
   @BeforeEach
   final void startMesh(TestInfo test) throws Exception {
     OnTrial trials = test.getTestMethod().orElseThrow().getAnnotation(OnTrial.class);
-    assumeTrue(trials == null || takesTrials());
+    if (trials != null && !takesTrials()) {
+      return;
+    }
     mesh = TestMesh.start(policy("matchmaking, ranking"));
     Stream.of(trials == null ? new String[0] : trials.value()).forEach(mesh::putOnTrial);
     sender = mesh.enforcer(SENDER);
@@ -474,9 +477,13 @@ public abstract class TransferContract {
     assertOnlyTheAllowedFlowArrives(ADS, "faith");
   }
 
-  @Test
+  @TestFactory
   @OnTrial({SENDER, MATCHMAKING, RANKER, ADS})
-  protected void aTrialRefusesNothingAndReportsOnceItCan() throws Exception {
+  protected Stream<DynamicTest> aTrialRefusesNothingAndReportsOnceItCan() {
+    return ifItTakesTrials(this::sendOnTrial);
+  }
+
+  private void sendOnTrial() throws Exception {
     mesh.dropLeases();
     mesh.failAudit();
 
@@ -504,6 +511,11 @@ public abstract class TransferContract {
    */
   protected boolean takesTrials() {
     return moreDestinations().isEmpty();
+  }
+
+  /** A case that does not apply is none, since one that is skipped counts as not run. */
+  final Stream<DynamicTest> ifItTakesTrials(Step test) {
+    return takesTrials() ? Stream.of(DynamicTest.dynamicTest("on trial", test::run)) : Stream.of();
   }
 
   /** Has one destination only observe, until the next change. */

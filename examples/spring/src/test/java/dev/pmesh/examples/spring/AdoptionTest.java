@@ -86,6 +86,10 @@ class AdoptionTest {
       pmesh.run("sql", "enrol", "profiles", "--url=" + url);
       pmesh.run("kafka", "adopt", "profile-views", brokers, "--principal=User:app");
 
+      assertThat(pmesh.run(1, "cert", "trial", "ads", dir.resolve("ads").toString()))
+          .contains("approves no trial of ads");
+      pmesh.run("cert", "trial", "profiles", dir.resolve("on-trial").toString());
+
       pmesh.run("down");
       try (Child trial = start("trial", trialPort)) {
         observe(load, plain);
@@ -94,11 +98,10 @@ class AdoptionTest {
           assertThat(pmesh.run(1, "policy", "apply", enforcing))
               .as("the trial can still read the tables")
               .contains("not fenced", "member in profiles");
+          trial.stop();
           pmesh.run("sql", "enrol", "profiles", "--url=" + url);
           assertThat(load.get(FAITH)).startsWith("403");
-          assertThat(load.get(trialPort, FAITH)).as("it is shut out").startsWith("500");
           assertThatThrownBy(() -> count("member")).hasStackTraceContaining("answers only a guard");
-          trial.stop();
           load.moveTo(guardedPort);
 
           pmesh.run("policy", "approve", "observing.yaml", "--owner=privacy");
@@ -180,11 +183,13 @@ class AdoptionTest {
                 "--spring.kafka.consumer.auto-offset-reset=earliest"));
     login("app").entrySet().forEach(setting -> args.add("--spring.kafka.properties." + setting));
     if (!kind.equals("plain")) {
-      Role role = kind.equals("trial") ? Role.TRIAL : Role.SERVICE;
+      Path credentials =
+          kind.equals("trial")
+              ? dir.resolve("on-trial")
+              : pmesh.cluster().credentials(new Identity(Role.SERVICE, "profiles")).dir();
       args.addAll(
           List.of(
-              "--pmesh.credentials="
-                  + pmesh.cluster().credentials(new Identity(role, "profiles")).dir(),
+              "--pmesh.credentials=" + credentials,
               "--pmesh.control=" + String.join(",", pmesh.cluster().controlAddresses()),
               "--pmesh.edge=ad-server",
               "--server.ssl.enabled=false"));

@@ -3,11 +3,14 @@ package dev.pmesh.cli.cluster;
 import com.google.common.base.Preconditions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
+import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,6 +21,8 @@ import picocli.CommandLine.Parameters;
 /** {@code pmesh cert}. */
 @Command(name = "cert", description = "Issue or renew credentials for a role and a name.")
 public final class CertCommand implements Subcommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
   @Mixin private FolderOption cluster;
   @Mixin private Output output;
 
@@ -45,6 +50,9 @@ public final class CertCommand implements Subcommand {
   @Override
   public Integer call() {
     Preconditions.checkArgument(!name.isBlank(), "NAME is empty");
+    if (role == Role.TRIAL && authority == null) {
+      requireApproved(new Identity(role, name));
+    }
     Authority issuer = authority == null ? cluster.folder().authority() : Authority.open(authority);
     Credentials issued = issuer.issue(new Identity(role, name), dir, hosts);
     String serial = issued.certificate().getSerialNumber().toString(16);
@@ -63,5 +71,18 @@ public final class CertCommand implements Subcommand {
             + "\nTheir serial number is "
             + serial);
     return OK;
+  }
+
+  /** A trial starts without the roots, so this is when they can turn it down. */
+  private void requireApproved(Identity trial) {
+    ClusterFolder folder = cluster.folder();
+    try (var admin =
+        new AdminClient(folder.credentials(Role.ADMIN), folder.controlAddresses(), PATIENCE)) {
+      Preconditions.checkState(
+          admin.policy().destination(trial.toString()).observes(),
+          "the policy approves no trial of %s: apply one with the destination \"%s\": {kind: sink, purposes: [...], observe: true}",
+          trial.name(),
+          trial);
+    }
   }
 }
