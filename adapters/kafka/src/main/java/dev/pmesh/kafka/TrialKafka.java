@@ -70,6 +70,8 @@ public final class TrialKafka {
 
   private final class Polls implements InvocationHandler {
     private final Object stock;
+
+    @SuppressWarnings("ThreadLocalUsage") // Another thread may close it. Each entry is removed.
     private final ThreadLocal<@Nullable Scope> batch = new ThreadLocal<>();
 
     Polls(Object stock) {
