@@ -44,6 +44,7 @@ import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.cloud.client.loadbalancer.LoadBalanced;
+import org.springframework.cloud.gateway.filter.GlobalFilter;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.http.ResponseEntity;
@@ -54,6 +55,8 @@ import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.reactive.function.client.WebClient;
 import reactor.core.publisher.Flux;
 import reactor.core.publisher.Mono;
+import reactor.core.scheduler.Schedulers;
+import reactor.util.function.Tuple2;
 
 /** A stock gateway in front of WebFlux services, which it finds through its load balancer. */
 @Timeout(120)
@@ -85,17 +88,25 @@ class WebFluxTest {
   private static final Map<String, Enforcer> callers =
       Map.of("ads", mesh.enforcer("ads"), "ranker", mesh.enforcer("ranker"));
   private static final CountDownLatch cancelled = new CountDownLatch(1);
+  private static final CountDownLatch fetching = new CountDownLatch(1);
+  private static final CountDownLatch waiting = new CountDownLatch(1);
   private static URI gateway;
   private static URI profiles;
 
   @EnableAutoConfiguration
   @RestController
   static class Service {
+    private final AtomicInteger visits = new AtomicInteger();
     private final AtomicInteger attempts = new AtomicInteger();
 
     private static String readFaith() {
       Zone.current().join(RELIGION, "a table");
       return "quaker";
+    }
+
+    @GetMapping("/count")
+    int count() {
+      return visits.incrementAndGet();
     }
 
     @GetMapping("/name")
@@ -164,6 +175,15 @@ class WebFluxTest {
   static class Gateway {
     private final ObjectProvider<WebClient.Builder> builders;
 
+    private final Mono<String> token =
+        Mono.fromCallable(
+                () -> {
+                  waiting.await();
+                  return "token";
+                })
+            .subscribeOn(Schedulers.boundedElastic())
+            .cache();
+
     Gateway(ObjectProvider<WebClient.Builder> builders) {
       this.builders = builders;
     }
@@ -175,20 +195,14 @@ class WebFluxTest {
     }
 
     private Mono<String> relay(String path) {
-      WebClient client = builders.getObject().build();
-      return client
+      return builders
+          .getObject()
+          .build()
           .get()
           .uri("http://profiles" + path)
           .retrieve()
           .bodyToMono(String.class)
-          .flatMap(
-              found ->
-                  client
-                      .post()
-                      .uri("http://ads/echo")
-                      .bodyValue(found)
-                      .retrieve()
-                      .bodyToMono(String.class));
+          .flatMap(this::toAds);
     }
 
     @GetMapping("/relay/name")
@@ -199,6 +213,60 @@ class WebFluxTest {
     @GetMapping("/relay/faith")
     Mono<String> relayFaith() {
       return relay("/faith");
+    }
+
+    /** The first request fetches a token for all, and the second waits for it beside a faith. */
+    @GetMapping("/token/first")
+    Mono<String> fetchToken() {
+      return token.doOnSubscribe(subscription -> fetching.countDown());
+    }
+
+    @GetMapping("/token/second")
+    Mono<String> sendWithToken() {
+      return Mono.zip(Mono.just(Service.readFaith()), token, waitingForToken())
+          .map(Tuple2::getT1)
+          .flatMap(this::toAds);
+    }
+
+    /** Goes on in no zone, as a rate limiter does on its client's thread. */
+    @Bean
+    GlobalFilter later() {
+      return (exchange, chain) ->
+          exchange.getRequest().getHeaders().containsHeader("X-Later")
+              ? Flux.interval(Duration.ofMillis(1)).next().then(chain.filter(exchange))
+              : chain.filter(exchange);
+    }
+
+    /** It has no order, as many have. */
+    @Bean
+    GlobalFilter turnAway() {
+      return (exchange, chain) ->
+          exchange.getRequest().getHeaders().containsHeader("X-Stranger")
+              ? exchange
+                  .getResponse()
+                  .writeWith(
+                      Mono.just(
+                          exchange.getResponse().bufferFactory().wrap("go away".getBytes(UTF_8))))
+              : chain.filter(exchange);
+    }
+
+    private static Mono<Boolean> waitingForToken() {
+      return Mono.fromCallable(
+          () -> {
+            waiting.countDown();
+            return true;
+          });
+    }
+
+    private Mono<String> toAds(String body) {
+      return builders
+          .getObject()
+          .build()
+          .post()
+          .uri("http://ads/echo")
+          .bodyValue(body)
+          .retrieve()
+          .bodyToMono(String.class);
     }
 
     @GetMapping("/netty/faith")
@@ -271,6 +339,37 @@ class WebFluxTest {
   void headersAndErrorsAreCheckedToo(String path) throws Exception {
     assertThat(get("ranker", path)).doesNotContain("BlockedException");
     assertThat(get("ads", path)).contains("BlockedException");
+  }
+
+  @Test
+  void aRequestThatWaitsForAnothersFetchGoesOnInItsOwnZone() throws Exception {
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    Future<String> first = pool.submit(() -> get("ads", "/token/first"));
+    pool.shutdown();
+    fetching.await();
+    assertThat(get("ranker", "/token/second")).contains("BlockedException");
+    assertThat(first.get()).isEqualTo("token");
+  }
+
+  @Test
+  void aRouteGoesOnInItsRequestsZoneAfterAFilterHasLeftIt() throws Exception {
+    for (String body : List.of("{\"name\": 1}", "{\"faith\": 1}")) {
+      HttpRequest later =
+          HttpRequest.newBuilder(post("/ads/echo", body), (name, value) -> true)
+              .header("X-Later", "1")
+              .build();
+      assertThat(call("ranker", later)).contains(body.contains("name") ? body : "BlockedException");
+    }
+  }
+
+  @Test
+  void theApplicationsFiltersRunBeforeARequestIsSent() throws Exception {
+    HttpRequest stranger =
+        HttpRequest.newBuilder(gateway.resolve("/profiles/count"))
+            .header("X-Stranger", "1")
+            .build();
+    assertThat(call("ads", stranger)).isEqualTo("go away");
+    assertThat(get("ads", "/profiles/count")).isEqualTo("1");
   }
 
   @Test

@@ -9,7 +9,7 @@ import static org.springframework.cloud.gateway.support.ServerWebExchangeUtils.O
 import static org.springframework.cloud.gateway.support.ServerWebExchangeUtils.PRESERVE_HOST_HEADER_ATTRIBUTE;
 
 import com.google.common.base.Preconditions;
-import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.http.clients.Messages;
@@ -24,13 +24,11 @@ import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Flow;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.springframework.cloud.gateway.config.HttpClientProperties;
 import org.springframework.cloud.gateway.filter.GatewayFilterChain;
 import org.springframework.cloud.gateway.filter.GlobalFilter;
+import org.springframework.cloud.gateway.filter.NettyRoutingFilter;
 import org.springframework.cloud.gateway.filter.headers.HttpHeadersFilter;
 import org.springframework.cloud.gateway.route.Route;
 import org.springframework.cloud.gateway.support.ServerWebExchangeUtils;
@@ -49,28 +47,34 @@ import reactor.adapter.JdkFlowAdapter;
 import reactor.core.publisher.Mono;
 
 /**
- * Sends a routed request through the guarded client, just before the gateway would send it with
- * Netty's. Any other origin is left to that, and so to the guard on sockets.
+ * Sends a routed request through the guarded client. It takes the very place of the gateway's own
+ * filter for that, since filters with no order run before that one only by the order of beans. Any
+ * other origin is left to that filter, and so to the guard on sockets.
  */
 final class GatewayRouting implements GlobalFilter, Ordered {
-  private final Supplier<List<HttpHeadersFilter>> headerFilters;
-  private final Supplier<HttpClientProperties> properties;
+  private final NettyRoutingFilter netty;
+  private final HttpClientProperties properties;
 
-  GatewayRouting(
-      Supplier<@Nullable List<HttpHeadersFilter>> headerFilters,
-      Supplier<HttpClientProperties> properties) {
-    this.headerFilters =
-        Suppliers.memoize(() -> Objects.requireNonNullElse(headerFilters.get(), List.of()));
-    this.properties = Suppliers.memoize(properties::get);
+  GatewayRouting(NettyRoutingFilter netty, HttpClientProperties properties) {
+    this.netty = netty;
+    this.properties = properties;
   }
 
   @Override
   public int getOrder() {
-    return Ordered.LOWEST_PRECEDENCE - 1;
+    return netty.getOrder();
   }
 
   @Override
   public Mono<Void> filter(ServerWebExchange exchange, GatewayFilterChain chain) {
+    // An earlier filter may have gone on in no zone or another request's, with this one's data.
+    Serving serving = Serving.of(exchange);
+    try (Scope scope = serving == null ? null : serving.enter()) {
+      return route(exchange, chain);
+    }
+  }
+
+  private Mono<Void> route(ServerWebExchange exchange, GatewayFilterChain chain) {
     URI uri = exchange.getRequiredAttribute(GATEWAY_REQUEST_URL_ATTR);
     boolean isHttp =
         "http".equalsIgnoreCase(uri.getScheme()) || "https".equalsIgnoreCase(uri.getScheme());
@@ -78,19 +82,19 @@ final class GatewayRouting implements GlobalFilter, Ordered {
         isHttp && !ServerWebExchangeUtils.isAlreadyRouted(exchange)
             ? StockClients.clientFor(uri)
             : null;
-    if (client == null || properties.get().getProxy().getHost() != null) {
-      return chain.filter(exchange);
+    if (client == null || properties.getProxy().getHost() != null) {
+      return netty.filter(exchange, chain);
     }
     ServerWebExchangeUtils.setAlreadyRouted(exchange);
     GatewayReplies.discard(exchange);
     Route route = exchange.getRequiredAttribute(GATEWAY_ROUTE_ATTR);
-    Integer connecting = properties.get().getConnectTimeout();
+    Integer connecting = properties.getConnectTimeout();
     MeshHttpClient limited =
         Messages.connectingWithin(
             client, millis(route, CONNECT_TIMEOUT_ATTR, connecting == null ? 0 : connecting));
     Zone zone = client.boundary().zone();
-    HttpRequest request = request(exchange, uri, route);
-    return Mono.fromFuture(() -> limited.sendAsync(request, BodyHandlers.ofPublisher()))
+    var reply = limited.sendAsync(request(exchange, uri, route), BodyHandlers.ofPublisher());
+    return Mono.fromFuture(reply)
         .doOnNext(response -> receive(exchange, response, zone))
         .onErrorMap(HttpTimeoutException.class, GatewayRouting::timedOut)
         .then(chain.filter(exchange));
@@ -111,11 +115,11 @@ final class GatewayRouting implements GlobalFilter, Ordered {
         !exchange.getAttributeOrDefault(PRESERVE_HOST_HEADER_ATTRIBUTE, false),
         "the guarded client cannot preserve a Host header: have the service read X-Forwarded-Host, and remove that filter from the route %s",
         route.getId());
-    Duration usual = properties.get().getResponseTimeout();
+    Duration usual = properties.getResponseTimeout();
     HttpRequest.Builder request =
         Messages.request(
             uri, millis(route, RESPONSE_TIMEOUT_ATTR, usual == null ? 0 : usual.toMillis()));
-    HttpHeadersFilter.filterRequest(headerFilters.get(), exchange)
+    HttpHeadersFilter.filterRequest(netty.getHeadersFilters(), exchange)
         .forEach(
             (name, values) -> values.forEach(value -> Messages.addHeader(request, name, value)));
     ServerHttpRequest given = exchange.getRequest();
@@ -158,7 +162,7 @@ final class GatewayRouting implements GlobalFilter, Ordered {
     exchange.getResponse().setStatusCode(HttpStatusCode.valueOf(response.statusCode()));
     HttpHeaders passed =
         HttpHeadersFilter.filter(
-            headerFilters.get(), headers, exchange, HttpHeadersFilter.Type.RESPONSE);
+            netty.getHeadersFilters(), headers, exchange, HttpHeadersFilter.Type.RESPONSE);
     exchange.getAttributes().put(CLIENT_RESPONSE_HEADER_NAMES, passed.headerNames());
     exchange.getResponse().getHeaders().addAll(passed);
   }

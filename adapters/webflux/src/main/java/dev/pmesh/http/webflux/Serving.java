@@ -6,12 +6,15 @@ import dev.pmesh.enforcer.adapter.Agent;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
+import jakarta.servlet.ServletRequest;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.IOException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.springframework.http.server.reactive.ServerHttpRequestDecorator;
+import org.springframework.web.server.ServerWebExchange;
 import reactor.core.Disposable;
 import reactor.core.Disposables;
 import reactor.core.publisher.Mono;
@@ -44,6 +47,21 @@ final class Serving implements AsyncListener {
     async = request.startAsync();
     async.setTimeout(0);
     async.addListener(this);
+  }
+
+  /** Null for a request that is served past the filter, as on a management port. */
+  static @Nullable Serving of(ServerWebExchange exchange) {
+    return ServerHttpRequestDecorator.getNativeRequest(exchange.getRequest())
+                instanceof ServletRequest request
+            && request.getAttribute(Serving.class.getName()) instanceof Serving serving
+        ? serving
+        : null;
+  }
+
+  /** Puts this thread in the request's zone, which gains what the thread holds. */
+  Scope enter() {
+    takeIn();
+    return zone.bind();
   }
 
   void run(Supplier<Mono<Void>> handling) {
@@ -79,8 +97,7 @@ final class Serving implements AsyncListener {
   }
 
   private void execute(Runnable task) {
-    takeIn();
-    try (Scope scope = zone.bind()) {
+    try (Scope scope = enter()) {
       if (Thread.currentThread().equals(own) || over.get()) {
         task.run();
       } else {

@@ -3,12 +3,11 @@ package dev.pmesh.http.webflux;
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.http.MeshFilter;
-import jakarta.servlet.ServletRequest;
-import java.util.List;
 import org.apache.catalina.Container;
 import org.apache.catalina.Context;
 import org.apache.catalina.startup.Tomcat;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -18,13 +17,12 @@ import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.boot.web.server.reactive.ReactiveWebServerFactory;
 import org.springframework.cloud.gateway.config.HttpClientProperties;
 import org.springframework.cloud.gateway.filter.GlobalFilter;
-import org.springframework.cloud.gateway.filter.headers.HttpHeadersFilter;
+import org.springframework.cloud.gateway.filter.NettyRoutingFilter;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
 import org.springframework.core.annotation.Order;
 import org.springframework.http.server.reactive.HttpHandler;
-import org.springframework.http.server.reactive.ServerHttpRequestDecorator;
 import org.springframework.web.server.WebExceptionHandler;
 import reactor.core.publisher.Mono;
 
@@ -77,10 +75,8 @@ public final class WebFluxGuards {
   WebExceptionHandler pmeshOutcomes() {
     return (exchange, failure) -> {
       FlowException denied = FlowException.behind(failure);
-      if (denied != null
-          && ServerHttpRequestDecorator.getNativeRequest(exchange.getRequest())
-              instanceof ServletRequest request
-          && request.getAttribute(Serving.class.getName()) instanceof Serving serving) {
+      Serving serving = denied == null ? null : Serving.of(exchange);
+      if (serving != null) {
         serving.end(denied);
         return Mono.empty();
       }
@@ -92,10 +88,15 @@ public final class WebFluxGuards {
   @ConditionalOnClass(GlobalFilter.class)
   static class Gateway {
     @Bean
-    GatewayRouting pmeshGatewayRouting(
-        ObjectProvider<List<HttpHeadersFilter>> headerFilters,
-        ObjectProvider<HttpClientProperties> properties) {
-      return new GatewayRouting(headerFilters::getIfAvailable, properties::getObject);
+    static BeanPostProcessor pmeshGatewayRouting(ObjectProvider<HttpClientProperties> properties) {
+      return new BeanPostProcessor() {
+        @Override
+        public Object postProcessAfterInitialization(Object bean, String name) {
+          return bean instanceof NettyRoutingFilter netty
+              ? new GatewayRouting(netty, properties.getObject())
+              : bean;
+        }
+      };
     }
 
     @Bean

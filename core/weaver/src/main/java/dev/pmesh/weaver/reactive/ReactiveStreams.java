@@ -2,8 +2,10 @@ package dev.pmesh.weaver.reactive;
 
 import static net.bytebuddy.matcher.ElementMatchers.isBridge;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
+import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.not;
+import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 
 import com.google.auto.service.AutoService;
 import com.google.common.collect.MapMaker;
@@ -16,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 
 /**
  * An operator of Reactor's or RxJava's that shares one subscription, such as {@code cache}, keeps
@@ -23,7 +27,7 @@ import net.bytebuddy.asm.Advice;
  */
 @AutoService(Weaving.class)
 public final class ReactiveStreams implements Weaving {
-  private static final String ORIGIN = "a shared stream";
+  static final String ORIGIN = "a shared stream";
   static final String REACTOR = "reactor.core.publisher.";
   static final String RX_OPERATORS = "io.reactivex.rxjava3.internal.operators.";
   private static final int PRUNE_EVERY = 64;
@@ -73,6 +77,13 @@ public final class ReactiveStreams implements Weaving {
   private static void share(
       Weaver weaver, String operator, Class<?> subscribe, String inner, Class<?> signal) {
     weaver.advise(operator, nameMatches("subscribe.*|block").and(not(isBridge())), subscribe);
+    if (operator.startsWith(REACTOR)) {
+      weaver.advise(
+          operator,
+          nameMatches("subscribe(OrReturn)?")
+              .and(takesArgument(0, named("reactor.core.CoreSubscriber"))),
+          KeepZone.class);
+    }
     weaver.advise(
         operator + inner,
         namedOneOf("onNext", "onSuccess", "onError", "onItem", "onFailure"),
@@ -95,6 +106,15 @@ public final class ReactiveStreams implements Weaving {
       }
       // After it is listed: a value either finds the subscriber, or has left its label already.
       Mark.takeOnThread(operator, ORIGIN);
+    }
+  }
+
+  static final class KeepZone {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(value = 0, typing = Assigner.Typing.DYNAMIC))
+    static Object enter(@Advice.This Object operator, @Advice.Argument(0) Object subscriber)
+        throws ClassNotFoundException {
+      return OwnZoneSubscriber.around(operator, subscriber);
     }
   }
 
