@@ -2,7 +2,11 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.mchange.v2.c3p0.DataSources;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
@@ -12,6 +16,13 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
+import javax.sql.DataSource;
+import org.apache.commons.dbcp2.DataSourceConnectionFactory;
+import org.apache.commons.dbcp2.PoolableConnectionFactory;
+import org.apache.commons.dbcp2.PoolingDataSource;
+import org.apache.commons.pool2.impl.GenericObjectPool;
+import org.apache.tomcat.jdbc.pool.PoolProperties;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +50,58 @@ class HandedStatementTest extends OnDatabase {
       assertThat(insert.executeUpdate()).isOne();
     }
     assertThat(site.admin("SELECT body FROM ads_picks")).containsExactly("plain");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c3p0", "dbcp", "tomcat"})
+  void aPoolsCachedStatementIsTheOwnOfEachZoneThatAsksForItsText(String kind) throws Exception {
+    String text = "INSERT INTO ads_picks VALUES (?, 'plain')";
+    DataSource pool = cachingPool(kind, site.source("app"));
+    try {
+      try (Scope zone = site.enter("app", "religion");
+          Connection connection = pool.getConnection()) {
+        connection.prepareStatement(text).close();
+      }
+      try (Connection connection = pool.getConnection()) {
+        PreparedStatement told;
+        try (Scope zone = site.enter("app", "religion")) {
+          told = connection.prepareStatement("INSERT INTO ads_picks VALUES (2, 'sikh')");
+        }
+        try (Scope zone = site.enter("app");
+            PreparedStatement cached = connection.prepareStatement(text)) {
+          cached.setInt(1, 1);
+          assertThat(cached.executeUpdate()).isOne();
+          // c3p0 prepares on a thread of its own, in no zone.
+          assertThat(FlowException.behind(catchThrowable(told::executeUpdate)))
+              .isInstanceOf(kind.equals("c3p0") ? RefusedException.class : BlockedException.class);
+        }
+      }
+    } finally {
+      pool.getClass().getMethod("close").invoke(pool);
+    }
+    assertThat(site.admin("SELECT body FROM ads_picks")).containsExactly("plain");
+  }
+
+  /** A pool of one connection. */
+  private static DataSource cachingPool(String kind, DataSource guarded) throws SQLException {
+    if (kind.equals("c3p0")) {
+      return DataSources.pooledDataSource(
+          guarded,
+          Map.of("maxStatements", 50, "initialPoolSize", 1, "minPoolSize", 1, "maxPoolSize", 1));
+    }
+    if (kind.equals("dbcp")) {
+      var factory = new PoolableConnectionFactory(new DataSourceConnectionFactory(guarded), null);
+      factory.setPoolStatements(true);
+      var pool = new GenericObjectPool<>(factory);
+      factory.setPool(pool);
+      return new PoolingDataSource<>(pool);
+    }
+    var settings = new PoolProperties();
+    settings.setDataSource(guarded);
+    settings.setInitialSize(1);
+    settings.setMaxActive(1);
+    settings.setJdbcInterceptors("StatementCache");
+    return new org.apache.tomcat.jdbc.pool.DataSource(settings);
   }
 
   @Test

@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pmesh.enforcer.Zone;
+import graphql.GraphQL;
+import graphql.schema.idl.RuntimeWiring;
+import graphql.schema.idl.SchemaGenerator;
+import graphql.schema.idl.SchemaParser;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +25,8 @@ import org.junit.jupiter.api.Test;
 
 /** A library's own state spreads no label, and the data that passes through it keeps its own. */
 class LibraryFactsTest extends MeshFixture {
+  public record Member(String about) {}
+
   private static final class Builders extends BasePooledObjectFactory<StringBuilder> {
     @Override
     public StringBuilder create() {
@@ -55,6 +63,28 @@ class LibraryFactsTest extends MeshFixture {
   }
 
   @Test
+  void graphQlsAccessorsHaveNoLabelAndWhatTheyReadHas() throws Exception {
+    var types = new SchemaParser().parse("type Query { about: String }");
+    GraphQL graph =
+        GraphQL.newGraphQL(
+                new SchemaGenerator()
+                    .makeExecutableSchema(types, RuntimeWiring.newRuntimeWiring().build()))
+            .build();
+    Map<String, String> shared = new HashMap<>();
+    request(
+        () -> {
+          shared.put("about", readReligion());
+          graph.execute(input -> input.query("{ about }").root(new Member("a faith")));
+        });
+    assertDoesNotRaise(
+        () -> {
+          graph.execute(input -> input.query("{ about }").root(new Member("a name")));
+          assertThat(Zone.current().trail()).hasSize(1);
+        });
+    assertRaises(() -> graph.execute(input -> input.query("{ about }").root(shared)));
+  }
+
+  @Test
   void aTaskThatALibraryWrapsHasItsZone() throws Exception {
     ExecutorService pool = Executors.newSingleThreadExecutor();
     request(
@@ -72,7 +102,7 @@ class LibraryFactsTest extends MeshFixture {
     request(() -> cache.put("ann", readReligion()));
     assertRaises(
         () -> {
-          cache.getIfPresent("ann");
+          assertThat(cache.getIfPresent("ann")).isEqualTo("a faith");
           assertThat(Zone.current().trail().toString())
               .contains("a cache, first labelled by " + LibraryFactsTest.class.getName());
         });

@@ -25,13 +25,15 @@ public final class LibraryFacts implements Weaving {
   /** The sections that name methods. {@code libraries/index.txt} says what each means. */
   private enum Section {
     OWN_WORK,
-    RECYCLERS
+    RECYCLERS,
+    STATEMENT_CACHES
   }
 
   @Override
   public void declare(Weaver weaver) {
     advise(weaver, Section.OWN_WORK, OwnWork.class);
     advise(weaver, Section.RECYCLERS, Recycle.class);
+    advise(weaver, Section.STATEMENT_CACHES, AskedStatements.Prepare.class);
   }
 
   private static void advise(Weaver weaver, Section section, Class<?> advice) {

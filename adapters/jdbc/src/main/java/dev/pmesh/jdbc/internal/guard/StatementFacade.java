@@ -7,6 +7,7 @@ import dev.pmesh.jdbc.internal.guard.plan.Plan;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
+import dev.pmesh.weaver.libraries.AskedStatements;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -252,11 +253,14 @@ final class StatementFacade extends Facade {
     session.workFor(runner);
     owner.resetTimeZoneIfOver();
     read(Setting.MAX_ROWS, runner.maxRows);
-    if (preparer != null && prepared != null && preparer.mayHaveToldIn(prepared)) {
+    if (preparer != null
+        && prepared != null
+        && preparer.mayHaveToldIn(prepared)
+        && !AskedStatements.include(prepared)) {
       preparer.passResult(session.readers().gate());
     } else if (unlabelled
-        && session.planned(
-            Objects.requireNonNull(prepared), (plans, plan) -> !plan.isQueryOfNoTable())) {
+        && !AskedStatements.include(Objects.requireNonNull(prepared))
+        && session.planned(prepared, (plans, plan) -> !plan.isQueryOfNoTable())) {
       session
           .readers()
           .requireObserved(

@@ -1,0 +1,58 @@
+# Stock HTTP clients, WebFlux and discovery
+
+## The problem
+
+An independent tester (a model) tried PetClinic's microservices and a dozen stock clients. Blocking clients were checked and carried no label. Asynchronous ones were refused for good after the first sensitive request,
+since their I/O threads write for any request. A WebFlux server stopped the start, and an address from a registry was blocked.
+
+## Clients
+
+The rule for one HTTP call is about 900 lines: the seal, frames, hand-overs to plain peers, redirects and proxies. There were two ways to give it to other clients.
+
+1. **Keep each client's transport,** and take the rule out into a class that an interceptor calls. Each binding then also needs the client's TLS switched by destination, its sockets shown to the agent, and a way to abort one write.
+   That keeps the client's speed. It was not built.
+2. **Replace the transport.** A hook where the client is about to connect hands the request to `MeshHttpClient`. The rule and its tests stay where they are, and a binding is 100 to 200 lines that translate messages. Each client then has the speed of the JDK's.
+
+The second is in, since a binding of that kind cannot forget a check. All seven pass `HopContract` unchanged.
+
+What was not foreseen:
+
+- OkHttp failed 28 cases with needless labels. Okio is plumbing, but fills its pooled segments through Kotlin's `copyInto`, which is woven. Listing that helper as opaque would leak, as callers name it by a facade class that stays woven.
+  So code that holds data no longer returns a segment to the pool.
+- OkHttp's network interceptors run after the connection, so replacing that skipped them, and with them any `Authorization` that they add. The binding runs them.
+- Apache's client keeps cookies by default, in an object with no barriers. A labelled `Set-Cookie` would have gone back in a public request.
+
+## WebFlux
+
+The server's rule is as long, and is written against servlets. So WebFlux runs on Tomcat behind the same filter, and not on Netty. Spring's own adapter could not be used: it unwraps the response and writes to Tomcat directly, and needs non-blocking servlet I/O.
+The price is a thread while a body is read or a slow reader is written to.
+
+Two faults of the first version were found by reading it again, and then shown:
+
+- [A request that waited for another's fetch went on in that other's zone](bugs/shared-stream-lends-zone.md).
+- The gateway's routing was ordered just before Spring's own. But an application's filters with no order tie with Spring's, and run first only because their beans come first. They ran after the request had gone. The routing now takes the place of Spring's bean.
+
+The gateway also took the enforcer's gRPC on the class path as a wish for its gRPC filter, and did not start.
+
+## Discovery
+
+To shake hands with any unknown address and believe its certificate would need no registry. But a host's name can be data, and the look-up would send it. So the name comes from the load balancer's choice, and the certificate must bear it out.
+
+## Libraries' own state
+
+| Kind | Rule |
+| --- | --- |
+| Caches of statements | A zone that has asked the pool for a text has made it itself. Treating constant texts as public was the other way, but it leaks a choice between two constants, and misses Hibernate's texts. |
+| A balancer's cache, a registry's heartbeats | The method runs in a public zone of its own. |
+| Pools of buffers | Labelled code does not refill them. |
+| Caches of accessors, counters | A built-in exemption. As plumbing, GraphQL's fetcher would have read the application's maps with no barrier. |
+
+GraphQL took three facts, each hidden behind the last: its accessors, its copy of ANTLR's shared tables, and its copy of Guava, whose empty lists all give one array.
+
+`ScheduledDataLoaderRegistry` got no fact. Its timer would need the zone of the request that scheduled it, and nothing tells a registry of one request from one that all share.
+
+## PetClinic
+
+Its gateway, customers and visits services ran enforcing, on PostgreSQL, with their own WebFlux gateway, circuit breaker, retries, Eureka and the balancer's cache, which expired every 2 s. Export of traces was off.
+The only Java that changed is a call of `declassify` in the gateway, and its field. Four callers sent a mix of six requests. All allowed ones were whole, visits with a telephone were blocked, and no log had a telephone.
+Its rate was not measured.
