@@ -87,7 +87,6 @@ final class PeerMemory {
   /** One peer's labels under some marks and a version of the policy. Its target keeps them. */
   static final class Holdings {
     private final Marks marks;
-    private final long version;
     private final Label givesBack;
     private final Label entrusted;
     private final Label entrustedByName;
@@ -99,7 +98,6 @@ final class PeerMemory {
     private Holdings(Marks marks, Policy policy, Target peer) {
       Map<String, Label> labels = peer.under(policy).stateless() ? Map.of() : marks.labels;
       this.marks = marks;
-      this.version = policy.version();
       Map<String, Label> trusted = marks.isOfSameRoots(policy) ? labels : Map.of();
       String address = peer.address;
       this.entrustedByName = PeerMarks.KNOWN.of(trusted, policy, peer.name());
@@ -342,10 +340,18 @@ final class PeerMemory {
 
   private Holdings holdings(Policy policy, Target peer) {
     Marks now = marks;
-    Holdings known = peer.holdings;
-    if (known == null || known.marks != now || known.version != policy.version()) {
-      known = new Holdings(now, policy, peer);
-      peer.holdings = known;
+    PerVersion<Holdings, RuntimeException> cache = peer.holdings;
+    Holdings known = cache == null ? null : cache.under(policy);
+    if (known == null || known.marks != now) {
+      cache =
+          new PerVersion<>() {
+            @Override
+            protected Holdings lookUp(Policy version) {
+              return new Holdings(now, version, peer);
+            }
+          };
+      known = cache.under(policy);
+      peer.holdings = cache;
     }
     return known;
   }

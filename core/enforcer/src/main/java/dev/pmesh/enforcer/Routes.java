@@ -15,16 +15,13 @@ final class Routes extends PerVersion<Map<String, Routes.Route>, RuntimeExceptio
   /** Its source's label, and its name in the counts of flows. */
   record Route(Optional<Label> source, String name) {}
 
+  private volatile Map<String, Route> latest = Map.of();
+
   Route find(Policy policy, String name) {
     Map<String, Route> known = under(policy);
     Route route = known.get(name);
     if (route == null) {
-      route =
-          new Route(
-              policy
-                  .source(Qualifier.ROUTE, name)
-                  .map(source -> policy.consent().ofSource(Qualifier.ROUTE.name(name), source)),
-              policy.shorten(Qualifier.ROUTE, name));
+      route = workOut(policy, name);
       if (known.size() < MAX_KNOWN) {
         known.put(name, route);
       }
@@ -32,8 +29,23 @@ final class Routes extends PerVersion<Map<String, Routes.Route>, RuntimeExceptio
     return route;
   }
 
+  private static Route workOut(Policy policy, String name) {
+    return new Route(
+        policy
+            .source(Qualifier.ROUTE, name)
+            .map(source -> policy.consent().ofSource(Qualifier.ROUTE.name(name), source)),
+        policy.shorten(Qualifier.ROUTE, name));
+  }
+
+  /** A service with few routes has long had no miss, and its compiled code knows of none. */
   @Override
   protected Map<String, Route> lookUp(Policy policy) {
-    return new ConcurrentHashMap<>();
+    Map<String, Route> routes = new ConcurrentHashMap<>();
+    Map<String, Route> before = latest;
+    if (before.size() < MAX_KNOWN) {
+      before.keySet().forEach(name -> routes.put(name, workOut(policy, name)));
+    }
+    latest = routes;
+    return routes;
   }
 }

@@ -41,8 +41,8 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   private final Supplier<Target> exit = Suppliers.memoize(() -> as(Role.EXIT));
   private final Supplier<Target> peer = Suppliers.memoize(() -> as(Role.PEER));
 
-  /** Written without a lock: it is immutable, and any thread may work it out again. */
-  PeerMemory.@Nullable Holdings holdings;
+  /** Under one copy of the marks. Any thread may work it out again. */
+  volatile @Nullable PerVersion<PeerMemory.Holdings, RuntimeException> holdings;
 
   /** Held so that the gate, which keeps targets weakly, goes on giving the same ones. */
   final Target named;

@@ -166,6 +166,7 @@ public final class Section<R extends Rule> {
     return encoded;
   }
 
+  /** It has the same list of names, so what is cached by that outlasts the version. */
   Section<R> startingAt(int line) {
     return new Section<>(names, rules, offsets, line, positions, encoded);
   }
@@ -175,12 +176,7 @@ public final class Section<R extends Rule> {
     List<R> changed = new ArrayList<>(rules);
     replaced.forEach(changed::set);
     return new Section<>(
-        names,
-        Collections.unmodifiableList(changed),
-        offsets,
-        firstLine,
-        positions,
-        new AtomicReference<>());
+        names, List.copyOf(changed), offsets, firstLine, positions, new AtomicReference<>());
   }
 
   static final class Builder<R extends Rule> {

@@ -117,9 +117,9 @@ class Site {
   }
 
   final boolean isExemptUnder(Policy policy) {
-    var list = policy.rules().heapExempt();
+    var list = policy.rules().heapExempt().names();
     return keepsNoData()
-        || (!list.names().isEmpty() && list != notExemptBy && (list == exemptBy || lookUp(policy)));
+        || (!list.isEmpty() && list != notExemptBy && (list == exemptBy || lookUp(policy)));
   }
 
   private boolean keepsNoData() {
@@ -134,10 +134,10 @@ class Site {
   private boolean lookUp(Policy policy) {
     if (policy.isHeapExempt(position.className.replace('/', '.'))
         || policy.isHeapExempt(placeClass.replace('/', '.'))) {
-      exemptBy = policy.rules().heapExempt();
+      exemptBy = policy.rules().heapExempt().names();
       return true;
     }
-    notExemptBy = policy.rules().heapExempt();
+    notExemptBy = policy.rules().heapExempt().names();
     return false;
   }
 }
