@@ -19,6 +19,7 @@ import dev.pmesh.tidewell.platform.Platform.Subscription;
 import dev.pmesh.tidewell.traffic.Draws;
 import dev.pmesh.tidewell.wire.Rpc;
 import dev.pmesh.tidewell.wire.Truths;
+import dev.pmesh.tidewell.workload.Event;
 import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Step.Op;
 import dev.pmesh.tidewell.workload.Workload;
@@ -140,9 +141,14 @@ public final class ServiceMain {
             .execute(() -> consumer.rewind(to));
       }
     }
+    // Saving keeps the compilers busy too, and only a fault loses figures.
+    boolean hasFaults = !setting.workload().timeline(Event.Fault.class).isEmpty();
+    long end = start + RunClock.micros(setting.workload().duration());
     while (true) {
       clock.sleep(SAVE_EVERY_SECONDS);
-      save();
+      if (hasFaults || clock.micros() > end) {
+        save();
+      }
     }
   }
 
