@@ -65,7 +65,7 @@ class GrpcContractTest extends HopContract {
   }
 
   @Override
-  protected boolean takesTrials() {
+  protected boolean crossesToTrials() {
     return true;
   }
 

@@ -269,7 +269,7 @@ public final class MeshHttpClient extends HttpClient {
 
     /** Instances of a service with an enforcer. Each must show that service's certificate. */
     public Routes service(String name, URI... origins) {
-      return inMesh(new Identity(Role.SERVICE, name), origins);
+      return inMesh(instanceOf(name), origins);
     }
 
     /** Instances of a peer with a certificate of the mesh but no enforcer: a plain exit. */
@@ -305,9 +305,7 @@ public final class MeshHttpClient extends HttpClient {
       String service = registry == null ? null : registry.apply(Route.authority(uri));
       return service == null
           ? null
-          : byService
-              .computeIfAbsent(service, name -> inMesh(new Identity(Role.SERVICE, name)))
-              .get();
+          : byService.computeIfAbsent(service, name -> inMesh(instanceOf(name))).get();
     }
 
     /** Follows up to five redirects. Each is checked against its own destination first. */
@@ -351,6 +349,11 @@ public final class MeshHttpClient extends HttpClient {
               throw e.getCause();
             }
           });
+    }
+
+    /** A request is sealed before its connection is known, so a trial calls only trials. */
+    private Identity instanceOf(String service) {
+      return new Identity(enforcer.boundary().isOnTrial() ? Role.TRIAL : Role.SERVICE, service);
     }
 
     private Routes inMesh(Identity peer, URI[] origins) {

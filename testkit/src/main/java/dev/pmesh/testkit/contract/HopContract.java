@@ -42,15 +42,14 @@ public abstract class HopContract extends TransferContract {
   }
 
   /** Override this once the client takes its link from each connection's certificate. */
-  @Override
-  protected boolean takesTrials() {
+  protected boolean crossesToTrials() {
     return false;
   }
 
   @TestFactory
   @OnTrial(SENDER)
   protected Stream<DynamicTest> noLabelOfATrialsIsBelieved() {
-    return ifItTakesTrials(this::sendFromATrial);
+    return onlyIf(crossesToTrials(), this::sendFromATrial);
   }
 
   private void sendFromATrial() throws Exception {
@@ -78,7 +77,7 @@ public abstract class HopContract extends TransferContract {
   @TestFactory
   @OnTrial(MATCHMAKING)
   protected Stream<DynamicTest> aTrialGetsOnlyWhatItsOwnEntryAdmits() {
-    return ifItTakesTrials(this::sendToATrial);
+    return onlyIf(crossesToTrials(), this::sendToATrial);
   }
 
   private void sendToATrial() throws Exception {

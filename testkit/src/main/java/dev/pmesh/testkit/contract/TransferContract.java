@@ -480,7 +480,7 @@ public abstract class TransferContract {
   @TestFactory
   @OnTrial({SENDER, MATCHMAKING, RANKER, ADS})
   protected Stream<DynamicTest> aTrialRefusesNothingAndReportsOnceItCan() {
-    return ifItTakesTrials(this::sendOnTrial);
+    return onlyIf(takesTrials(), this::sendOnTrial);
   }
 
   private void sendOnTrial() throws Exception {
@@ -514,8 +514,8 @@ public abstract class TransferContract {
   }
 
   /** A case that does not apply is none, since one that is skipped counts as not run. */
-  final Stream<DynamicTest> ifItTakesTrials(Step test) {
-    return takesTrials() ? Stream.of(DynamicTest.dynamicTest("on trial", test::run)) : Stream.of();
+  static Stream<DynamicTest> onlyIf(boolean applies, Step test) {
+    return applies ? Stream.of(DynamicTest.dynamicTest("on trial", test::run)) : Stream.of();
   }
 
   /** Has one destination only observe, until the next change. */
