@@ -113,7 +113,7 @@ enum Binding {
 
   /** Builds the clients in no request, as a service does at its start. */
   static void startAll() {
-    List.of(OKHTTPS, APACHES, JDKS, ASYNC_APACHES).forEach(Supplier::get);
+    var unused = List.of(OKHTTPS.get(), APACHES.get(), JDKS.get(), ASYNC_APACHES.get());
   }
 
   abstract String call(URI uri, String body) throws Exception;

@@ -1,5 +1,6 @@
 package dev.pmesh.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.http.clients.StockClients;
 import dev.pmesh.policy.Label;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -93,13 +95,13 @@ class StockClientsTest extends WebFixture {
 
   @Test
   void anUploadStopsWhereItsWriterReadsWhatMayNotGo() throws Exception {
-    var got = new StringBuffer();
+    var got = new ByteArrayOutputStream();
     URI uri =
         web.guarded(
             ads,
             (in, out) -> {
               for (int next; (next = in.getInputStream().read()) >= 0; ) {
-                got.append((char) next);
+                got.write(next);
               }
             });
     declare(profiles, "ads", uri);
@@ -121,7 +123,7 @@ class StockClientsTest extends WebFixture {
       assertThatThrownBy(Binding.OKHTTPS.get().newCall(post)::execute)
           .hasCauseInstanceOf(BlockedException.class);
     }
-    assertThat(got.toString()).doesNotContain("pastafarian");
+    assertThat(got.toString(UTF_8)).doesNotContain("pastafarian");
   }
 
   @Test

@@ -156,6 +156,11 @@ public final class WebGuards {
   @ConditionalOnClass(name = Reactive.ADAPTER)
   static class ReactiveFilter {
     @Bean
+    Probes pmeshReactiveProbes(Enforcer enforcer, ApplicationContext beans) {
+      return new Probes(beans, enforcer, false);
+    }
+
+    @Bean
     MeshFilter pmeshReactiveFilter(Enforcer enforcer, Environment environment) {
       return Servlets.filter(enforcer, environment);
     }

@@ -410,6 +410,7 @@ class WebFluxTest {
       assertThat(status(browser, post("/ads/echo", "{\"faith\": \"quaker\"}"))).isEqualTo(403);
       assertThat(status(browser, request("/profiles/faith"))).isEqualTo(403);
       assertThat(status(browser, request("/relay/name"))).isEqualTo(403);
+      assertThat(status(browser, request("/actuator/health/liveness"))).isEqualTo(200);
     }
   }
 

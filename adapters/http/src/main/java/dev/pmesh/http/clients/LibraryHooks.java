@@ -3,6 +3,7 @@ package dev.pmesh.http.clients;
 import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
 import com.google.common.collect.MapMaker;
@@ -53,7 +54,7 @@ public final class LibraryHooks implements Weaving {
       weaver.advise(call + "$AsyncCall", isConstructor(), OkEnqueue.class);
     }
     weaver.advise(OKHTTP + "RealCall$AsyncCall", named("run"), OkRun.class);
-    weaver.advise("okhttp3.RealCall$AsyncCall", named("execute"), OkRun.class);
+    weaver.advise("okhttp3.RealCall$AsyncCall", namedOneOf("execute", "run"), OkRun.class);
     weaver.advise(APACHE + "classic.ConnectExec", named("execute"), ApacheConnect.class);
     weaver.advise(APACHE + "async.AsyncConnectExec", named("execute"), ApacheAsyncConnect.class);
     for (String client : List.of("feign.Client$Default", "feign.DefaultClient")) {

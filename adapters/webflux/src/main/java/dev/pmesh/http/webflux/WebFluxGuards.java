@@ -3,10 +3,13 @@ package dev.pmesh.http.webflux;
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.http.MeshFilter;
+import jakarta.servlet.Filter;
+import jakarta.servlet.FilterRegistration;
 import org.apache.catalina.Container;
 import org.apache.catalina.Context;
 import org.apache.catalina.startup.Tomcat;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
@@ -44,20 +47,22 @@ public final class WebFluxGuards {
 
   @Bean
   WebServerFactoryCustomizer<ReactiveWebServerFactory> pmeshWebFluxServer(
-      MeshFilter filter, ObjectProvider<HttpHandler> handler) {
+      @Qualifier("pmeshReactiveProbes") Filter probes,
+      MeshFilter filter,
+      ObjectProvider<HttpHandler> handler) {
     return server -> {
       Preconditions.checkState(
           server instanceof TomcatReactiveWebServerFactory,
           "only Tomcat can be guarded: remove the bean of type %s",
           server.getClass().getName());
       ((TomcatReactiveWebServerFactory) server)
-          .addContextCustomizers(context -> serve(context, filter, handler));
+          .addContextCustomizers(context -> serve(context, probes, filter, handler));
     };
   }
 
   @SuppressWarnings("deprecation") // The Tomcat of Boot 4.0 has no other way to map a servlet.
   private static void serve(
-      Context context, MeshFilter filter, ObjectProvider<HttpHandler> handler) {
+      Context context, Filter probes, MeshFilter filter, ObjectProvider<HttpHandler> handler) {
     context.removeServletMapping("/");
     for (Container boots : context.findChildren()) {
       context.removeChild(boots);
@@ -66,7 +71,13 @@ public final class WebFluxGuards {
         .setAsyncSupported(true);
     context.addServletMappingDecoded("/", SERVLET);
     context.addServletContainerInitializer(
-        (classes, application) -> filter.register(application), null);
+        (classes, application) -> {
+          FilterRegistration.Dynamic first = application.addFilter("pmesh-probes", probes);
+          first.setAsyncSupported(true);
+          first.addMappingForUrlPatterns(null, false, "/*");
+          filter.register(application);
+        },
+        null);
   }
 
   /** A block or refusal reaches the caller as that, and not as Boot's page for a 500. */
