@@ -1,6 +1,6 @@
 # Showing the fleet's slowness on one machine
 
-**The problem.** [The whole fleet](whole-fleet.md) held no rate, and two of its causes were guesses: storms of connections, and consumers that write. This page says what one machine shows of each cause, where it lies in the code, and what might cure it. No cure is built.
+**The problem.** [The whole fleet](whole-fleet.md) held no rate, and two of its causes were guesses: storms of connections, and consumers that write. This page says what one machine shows of each cause, where it lies in the code, and what might cure it. The cures on the databases' side are in [a later page](hedged-reads.md).
 
 ```
 pmesh bench workloads/studies/slow-shard.json --rate 1000 --share share.gz && pmesh bench-merge share.gz --window starved

@@ -11,7 +11,7 @@ final class Allowance {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A pipe whose statements take longer than this each has a slow server. */
-  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private final long slowNanos;
 
   private final int least;
   private final int most;
@@ -19,7 +19,8 @@ final class Allowance {
   private long sent;
   private long since;
 
-  Allowance(int least, int most, long now) {
+  Allowance(int least, int most, int slowMicros, long now) {
+    this.slowNanos = TimeUnit.MICROSECONDS.toNanos(slowMicros);
     this.least = least;
     this.most = most;
     this.pipes = least;
@@ -37,7 +38,7 @@ final class Allowance {
   void tick(long now) {
     if (now - since >= PERIOD_NANOS) {
       pipes =
-          Ints.constrainToRange(Ints.saturatedCast(sent * SLOW_NANOS / (now - since)), least, most);
+          Ints.constrainToRange(Ints.saturatedCast(sent * slowNanos / (now - since)), least, most);
       sent = 0;
       since = now;
     }

@@ -1,5 +1,6 @@
 package dev.pmesh.pipeline;
 
+import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.ReadLease;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.ServerClock;
@@ -7,12 +8,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a guard's statements to a shard. With keepers, none goes without the primary's {@link
- * ReadLease}, and reads go to the copy that answers fastest. All runs on the loop.
+ * ReadLease}, and a read that is late goes to a standby too. All runs on the loop.
  */
 final class Copies {
   /** Under steady use the lease is renewed before it runs out, so that nothing waits for it. */
@@ -24,15 +27,19 @@ final class Copies {
 
   private final Primary primary;
   private final ServerClock clock;
-  private final Steering steering = new Steering(System.nanoTime());
+  private final Hedging hedging;
   private List<Held> held = new ArrayList<>();
   private boolean renewing;
   private boolean sampling;
-  private @Nullable Standbys standbys;
 
   Copies(Primary primary, ServerClock clock) {
     this.clock = clock;
     this.primary = primary;
+    this.hedging = new Hedging(primary);
+  }
+
+  void lookUp(Request request, Schema schema, ReadLease lease, Hedging.Repeat repeat) {
+    send(hedging.cover(request, schema, repeat), schema, lease);
   }
 
   void send(Request request, Schema schema, @Nullable ReadLease lease) {
@@ -45,14 +52,21 @@ final class Copies {
     }
     if (lease.endsWithin(Duration.ZERO)) {
       held.add(new Held(request, schema, lease));
-    } else if (request.writes()) {
-      primary.send(request);
     } else {
-      read(request, schema);
+      primary.send(request);
     }
     if (!renewing && lease.endsWithin(AHEAD)) {
       renew(lease, schema);
     }
+  }
+
+  /** On any thread. It completes once the primary has answered under its lease. */
+  Future<?> ping(Database.Current current) {
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    Request ping =
+        Request.own("SELECT 1", PATIENCE, answer::complete, answer::completeExceptionally);
+    Loop.run(() -> send(ping, current.schema(), current.lease()));
+    return answer;
   }
 
   /** Otherwise each writer would keep one of the pool's connections open just for this. */
@@ -71,33 +85,6 @@ final class Copies {
             schema.stamp()));
   }
 
-  private void read(Request request, Schema schema) {
-    Primary.Route route = primary.route();
-    if (route != null && route.others().size() == 2 && steering.prefersStandby(System.nanoTime())) {
-      if (standbys == null || !standbys.areFor(schema)) {
-        close();
-        standbys = new Standbys(primary, schema, steering);
-        standbys.open(route);
-      }
-      if (standbys.areReady()) {
-        standbys.send(request, () -> primary.send(timed(request)));
-        return;
-      }
-    }
-    primary.send(timed(request));
-  }
-
-  private Request timed(Request read) {
-    long asked = System.nanoTime();
-    return read.answeredBy(
-        rows -> {
-          long now = System.nanoTime();
-          steering.primaryTook(now - asked, now);
-          read.onAnswer().accept(rows);
-        });
-  }
-
-  /** While reads go elsewhere, this is also what shows that the primary is fast again. */
   private void renew(ReadLease lease, Schema schema) {
     renewing = true;
     ReadLease.Question question = lease.asking();
@@ -106,16 +93,19 @@ final class Copies {
             ReadLease.REMAINING,
             PATIENCE,
             rows -> {
-              rows.forEach(row -> question.answer(row.getLong(0), row.getLong(1)));
+              for (var row : rows) {
+                question.answer(row.getLong(0), row.getLong(1));
+                hedging.noteHorizon(schema, row.getLong(2));
+              }
               release(this::sendUnlessLate);
             },
             failure -> {
               primary.heed(failure);
-              SQLException unsent = new SQLException("the primary gave no lease", Request.UNSENT);
+              SQLException unsent = new Request.Unleased(failure);
               release(one -> one.request.onFailure().accept(unsent));
             },
             schema.stamp());
-    primary.sendAhead(timed(renewal));
+    primary.sendAhead(renewal);
   }
 
   private void release(Consumer<Held> each) {
@@ -130,12 +120,6 @@ final class Copies {
       one.request.giveUp(Failures.late());
     } else {
       send(one.request, one.schema, one.lease);
-    }
-  }
-
-  void close() {
-    if (standbys != null) {
-      standbys.close();
     }
   }
 }

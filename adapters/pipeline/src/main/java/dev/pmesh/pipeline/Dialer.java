@@ -124,10 +124,25 @@ final class Dialer {
         .toList();
   }
 
+  boolean followsKeepers() {
+    return source instanceof ShardDataSource shard && shard.followsKeepers();
+  }
+
+  /** Has the search for a new primary ask over a standby's pipe, until the result is run. */
+  Runnable lookOutFrom(InetSocketAddress standby, Pipe pipe) {
+    return source instanceof ShardDataSource shard
+        ? shard.lookOutFrom(addressOf(standby), pipe)
+        : () -> {};
+  }
+
+  private static String addressOf(InetSocketAddress server) {
+    return server.getHostString() + ":" + server.getPort();
+  }
+
   /** Has a failover cut the pipe, until the result is run. */
   Runnable watch(InetSocketAddress primary, Pipe pipe) {
     return source instanceof ShardDataSource shard
-        ? shard.watch(primary.getHostString() + ":" + primary.getPort(), pipe)
+        ? shard.watch(addressOf(primary), pipe)
         : () -> {};
   }
 

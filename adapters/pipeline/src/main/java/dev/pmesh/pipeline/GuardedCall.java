@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.guard.Deadline;
 import dev.pmesh.jdbc.internal.guard.PipedRun;
 import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.ReadLease;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -14,6 +15,8 @@ import io.vertx.sqlclient.RowSet;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,13 @@ import org.jspecify.annotations.Nullable;
  * show a server's error or record a block. One thread at a time works on it.
  */
 final class GuardedCall<T> {
-  private static final int MAX_TRIPS = 5;
+  private static final int MAX_TRIPS = 8;
+
+  /**
+   * A write's deadline, and a wait for a lock, which may only be that of a table's end. A slow
+   * server causes both, and would be slower still if each sent a write to the pool.
+   */
+  private static final Collection<String> LATENESS = Arrays.asList("PM002", "55P03");
 
   private final GuardedSender sender;
   private final Statement<T> statement;
@@ -37,6 +46,11 @@ final class GuardedCall<T> {
   private boolean isLookup;
   private @Nullable Schema tried;
   private long policyVersion;
+
+  /** A schema that the server has just turned down. */
+  private @Nullable Schema stale;
+
+  private boolean unleased;
 
   /** A write whose columns the driver may be unable to read, which would show too late. */
   private @Nullable Text unproved;
@@ -98,8 +112,14 @@ final class GuardedCall<T> {
             statement.deadline(),
             toDescribe ? none -> described(run, text, none) : rows -> answered(run, text, rows),
             failure -> in(asker, () -> failed(run, text, failure)));
-
-    Loop.run(() -> sender.copies().send(request, current.schema(), current.lease()));
+    sender.notePiped(statement.sql());
+    ReadLease lease = current.lease();
+    if (isLookup && !toDescribe && lease != null) {
+      Hedging.Repeat repeat = new StandbyLookup(run, text, sender.primary().texts);
+      Loop.run(() -> sender.copies().lookUp(request, current.schema(), lease, repeat));
+    } else {
+      Loop.run(() -> sender.copies().send(request, current.schema(), lease));
+    }
     return true;
   }
 
@@ -141,40 +161,56 @@ final class GuardedCall<T> {
     String state = failure.getSQLState();
     text.heed(failure);
     sender.primary().heed(failure);
-    boolean late = System.nanoTime() - statement.deadline() >= 0;
+    String cause = failure instanceof Request.Unleased none ? none.causeState : state;
     if (!run.failed(state)) {
-
       fail(Failures.unknown(state));
     } else if (failure instanceof Request.Hopeless) {
       fail(requireNonNull(failure.getCause()));
-    } else if (late) {
+    } else if (isLate()) {
       fail(Failures.late());
     } else if (failure instanceof Request.Outdated) {
       trips--;
       pipeOrPool();
-    } else if (Pipe.LOST.equals(state)) {
+    } else if (Pipe.isEnding(cause) || (!isLookup && trips <= 2 && LATENESS.contains(cause))) {
       pipeOrPool();
     } else {
+      stale = Database.STALE.equals(cause) ? tried : null;
+      unleased = stale == null && failure instanceof Request.Unleased;
+      // With its lease back, the same primary may be tried again.
+      tried = unleased ? null : tried;
       toPool();
     }
+  }
+
+  private boolean isLate() {
+    return System.nanoTime() - statement.deadline() >= 0;
   }
 
   private void toPool() {
     sender.pool().run(() -> in(asker, this::onPool), this::fail);
   }
 
-  /** After a start or a failover, the first in the queue prepares the pipes for those behind it. */
+  /**
+   * After a start or a failover, the first in the queue prepares the pipes for those behind it. If
+   * it has been piped before, that takes none of the pool's connections, which a new primary would
+   * have to give to all its clients at once.
+   */
   private void onPool() throws SQLException {
     Database database = sender.guard().database();
     Schema schema = database.schema();
-    if (database.current() == null) {
-      try {
-        database.requireCurrent(schema);
-      } catch (SQLException dealtWithByTheConnection) {
-        // Nothing will be piped.
+    try {
+      if (tried != schema || stale != null) {
+        if (sender.everPiped().contains(statement.sql()) && !isLate()) {
+          schema = sender.guard().catchUp(statement.sql(), stale, unleased);
+        } else if (database.current() == null) {
+          database.requireCurrent(schema);
+        }
       }
+    } catch (SQLException dealtWithByTheConnection) {
+      tried = schema;
     }
-    if (tried == schema || !tryPipe()) {
+    stale = null;
+    if (tried == schema || isLate() || !tryPipe()) {
       sender.pool().lend(this::runOn, statement.deadline(), this::give, this::failedOnPool);
     }
   }

@@ -7,17 +7,35 @@ import dev.pmesh.jdbc.internal.guard.PipedRun;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Login;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the guard's {@link PipedRun}s through pipes, and all else through its connections. */
+/**
+ * Sends the guard's {@link PipedRun}s through pipes, and all else through its connections.
+ *
+ * @param everPiped statements that will most likely suit a pipe again, once the guard has caught up
+ */
 record GuardedSender(
-    GuardedDataSource source, Guard guard, Primary primary, Copies copies, Pool pool)
+    GuardedDataSource source,
+    Guard guard,
+    Primary primary,
+    Copies copies,
+    Pool pool,
+    Set<String> everPiped)
     implements Sender {
+  private static final int MOST_REMEMBERED = 4096;
+
+  void notePiped(String sql) {
+    if (!everPiped.contains(sql) && everPiped.size() < MOST_REMEMBERED) {
+      everPiped.add(sql);
+    }
+  }
+
   record Source(Guard guard) implements Primary.Source {
     @Override
-    public Login logIn() throws SQLException {
-      return Login.guarded(guard.database());
+    public Login logIn(@Nullable Login last) throws SQLException {
+      return Login.guarded(guard.database(), last);
     }
 
     /** Without keepers, a new connection is when a guard looks for a rollback. */
@@ -62,7 +80,6 @@ record GuardedSender(
   @Override
   public void close() {
     Loop.run(primary::close);
-    Loop.run(copies::close);
     pool.close();
     source.close();
   }

@@ -20,6 +20,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** The one thread that holds every pipe of this process. It meets the driver in no zone. */
@@ -39,6 +40,16 @@ final class Loop {
 
   static void runAfter(long millis, Runnable task) {
     var unused = CONTEXT.nettyEventLoop().schedule(task, millis, TimeUnit.MILLISECONDS);
+  }
+
+  static Future<?> schedule(long nanos, Runnable task) {
+    return CONTEXT.nettyEventLoop().schedule(task, nanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** At the next multiple of a period, so that all who keep that beat share one wake-up. */
+  static void runOnBeat(long millis, Runnable task) {
+    long period = TimeUnit.MILLISECONDS.toNanos(millis);
+    var unused = schedule(period - Math.floorMod(System.nanoTime(), period), task);
   }
 
   private static ContextInternal start() {

@@ -21,6 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * One connection, on which statements are sent without waiting and answered in order. On the
  * primary, a query that has yet to be prepared lets later ones go ahead.
  */
-final class Pipe implements ShardDataSource.Line {
+final class Pipe implements ShardDataSource.Line, ShardDataSource.Lookout {
   static final String LOST = "08006";
 
   /**
@@ -69,7 +71,7 @@ final class Pipe implements ShardDataSource.Line {
     }
   }
 
-  private final Owner owner;
+  private Owner owner;
   private final ArrayDeque<Sent> sent = new ArrayDeque<>();
   private final Set<Sent> unprepared = new LinkedHashSet<>();
   private Runnable unwatch = () -> {};
@@ -91,7 +93,9 @@ final class Pipe implements ShardDataSource.Line {
 
   void open(
       Dialer dialer, InetSocketAddress server, Map<String, String> settings, boolean standby) {
-    if (!standby) {
+    if (closed) {
+      return;
+    } else if (!standby) {
       unwatch = dialer.watch(server, this);
     }
     String first =
@@ -109,6 +113,7 @@ final class Pipe implements ShardDataSource.Line {
                   } else if (!closed) {
                     serverName = rows.iterator().next().getString(1);
                     waiting = false;
+                    unwatch = standby ? dialer.lookOutFrom(server, this) : unwatch;
                     owner.hasRoom(this);
                   }
                 });
@@ -126,6 +131,19 @@ final class Pipe implements ShardDataSource.Line {
       hangUp(opened);
     }
     return opened;
+  }
+
+  /** Makes a standby's pipe one to the primary, which its server has become. */
+  void promote(Owner next, Dialer dialer, InetSocketAddress server) {
+    owner = next;
+    unwatch.run();
+    unwatch = dialer.watch(server, this);
+    queries = new PreparedQueries(requireNonNull(connection));
+  }
+
+  /** Whether an error says only that its pipe has ended, or is being ended by the server. */
+  static boolean isEnding(@Nullable String state) {
+    return LOST.equals(state) || "57P01".equals(state);
   }
 
   boolean wasReady() {
@@ -267,6 +285,19 @@ final class Pipe implements ShardDataSource.Line {
     boolean silent = waiting && !answered;
     answered = false;
     return silent;
+  }
+
+  @Override
+  public Future<List<String>> ask(String query, Duration patience) {
+    CompletableFuture<List<String>> answer = new CompletableFuture<>();
+    Request request =
+        Request.own(
+            query,
+            patience,
+            rows -> answer.complete(rows.stream().map(row -> row.getString(0)).toList()),
+            answer::completeExceptionally);
+    Loop.run(() -> send(request));
+    return answer;
   }
 
   @Override

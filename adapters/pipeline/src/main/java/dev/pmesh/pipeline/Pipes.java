@@ -21,15 +21,16 @@ final class Pipes implements Pipe.Owner {
    *
    * @param least how many pipes there may always be
    * @param most how many an {@link Allowance} can make that
+   * @param slowMicros the time for a statement beyond which more pipes would not help its server
    * @param crowded the depth of every pipe at which another is opened
    * @param full the depth at which statements wait here, where a lost connection leaves no doubt
    */
-  record Size(int least, int most, int crowded, int full) {
-    static final Size READS = new Size(2, 2, 64, 256);
-    static final Size WRITES = new Size(8, 32, 2, 2);
+  record Size(int least, int most, int slowMicros, int crowded, int full) {
+    static final Size READS = new Size(1, 2, 400, 64, 256);
+    static final Size WRITES = new Size(2, 32, 40_000, 2, 2);
 
     /** For writes that can share a commit, which they do by waiting here. */
-    static final Size SHARED = new Size(2, 2, 1, 1);
+    static final Size SHARED = new Size(2, 2, 40_000, 1, 1);
   }
 
   /** With a longer queue the newest go first. Else overload would make every statement late. */
@@ -49,6 +50,7 @@ final class Pipes implements Pipe.Owner {
   private final List<Pipe> pipes = new ArrayList<>();
   private final ArrayDeque<Request> backlog = new ArrayDeque<>();
   private long arrived;
+  private boolean used;
 
   private @Nullable Pipe newest;
   private long openedAt;
@@ -63,7 +65,7 @@ final class Pipes implements Pipe.Owner {
     this.maxWaiting = maxWaiting;
     this.primary = primary;
     this.size = size;
-    this.allowance = new Allowance(size.least, size.most, System.nanoTime());
+    this.allowance = new Allowance(size.least, size.most, size.slowMicros, System.nanoTime());
   }
 
   void send(Request request) {
@@ -73,6 +75,7 @@ final class Pipes implements Pipe.Owner {
     }
     backlog.add(request);
     arrived++;
+    used = true;
     drain();
   }
 
@@ -135,6 +138,20 @@ final class Pipes implements Pipe.Owner {
     each.forEach(this::send);
   }
 
+  /** Takes an open pipe in place of all that it has. */
+  void replaceAllBy(Pipe open) {
+    endUnless(pipe -> false);
+    pipes.add(open);
+    drain();
+  }
+
+  /** For a new primary, while the guard has yet to verify it. */
+  void openAheadOfNeed() {
+    if (used && pipes.isEmpty()) {
+      openAnother();
+    }
+  }
+
   private void openAnother() {
     Pipe pipe = new Pipe(this);
     pipes.add(pipe);
@@ -173,7 +190,7 @@ final class Pipes implements Pipe.Owner {
     backlog.removeIf(request -> request.isLate(now) && late.add(request));
     late.forEach(request -> request.giveUp(Failures.late()));
     for (Pipe pipe : ImmutableList.copyOf(pipes).reverse()) {
-      pipe.tick(now, pipes.size() == 1 ? LAST_IDLES : OTHERS_IDLE);
+      pipe.tick(now, pipes.size() <= size.least ? LAST_IDLES : OTHERS_IDLE);
     }
     return !pipes.isEmpty() || !backlog.isEmpty();
   }

@@ -10,15 +10,17 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 
 /** Sends every statement that a pipe can carry, as it is. */
-record PlainSender(Primary primary, Pool pool) implements Sender {
+record PlainSender(Primary primary, Hedging hedging, Pool pool) implements Sender {
+  private static final int MOST_LOSSES = 3;
+
   @Override
   public <T> CompletionStage<T> send(Statement<T> statement) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    send(statement, result);
+    send(statement, result, 0);
     return result;
   }
 
-  private <T> void send(Statement<T> statement, CompletableFuture<T> result) {
+  private <T> void send(Statement<T> statement, CompletableFuture<T> result, int losses) {
     Text text = primary.texts.of(statement.sql());
     List<@Nullable Object> values = statement.values();
     Runnable toPool =
@@ -52,7 +54,7 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
                 result.complete(statement.result().of(List.of(), rows.rowCount()));
               } else if (toDescribe) {
                 text.describe(rows.columnDescriptors(), true);
-                send(statement, result);
+                send(statement, result, losses);
               } else if (Text.hasTypes(rows.columnDescriptors(), types)) {
                 result.complete(
                     statement.result().of(Values.rows(rows, types.size(), types), rows.size()));
@@ -68,12 +70,20 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
                 result.completeExceptionally(requireNonNull(failure.getCause()));
               } else if (writes && Deadline.isOutcomeUnknown(failure)) {
                 result.completeExceptionally(Failures.unknown(failure.getSQLState()));
+              } else if (Pipe.isEnding(failure.getSQLState()) && losses < MOST_LOSSES) {
+                send(statement, result, losses + 1);
               } else {
                 text.forget();
                 toPool.run();
               }
             });
-    Loop.run(() -> primary.send(request));
+    String onStandby = text.onStandby();
+    if (onStandby == null || toDescribe) {
+      Loop.run(() -> primary.send(request));
+    } else {
+      Hedging.Repeat repeat = new PlainLookup(onStandby, values.get(0), text, primary.texts);
+      Loop.run(() -> primary.send(hedging.cover(request, null, repeat)));
+    }
   }
 
   @Override

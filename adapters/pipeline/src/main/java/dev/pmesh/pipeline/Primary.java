@@ -2,6 +2,7 @@ package dev.pmesh.pipeline;
 
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Login;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Primary {
   private static final Logger log = LoggerFactory.getLogger(Primary.class);
   private static final int TICK_MILLIS = 100;
+  private static final int IDLE_TICKS = 60_000 / TICK_MILLIS;
   private static final int MAX_MISSES = 3;
   private static final int REST_MILLIS = 10_000;
 
@@ -34,15 +36,15 @@ final class Primary {
   /**
    * What the JDBC driver last found.
    *
-   * @param others the source's other servers
+   * @param standbys the other two of three copies, or none
    */
   record Route(
-      InetSocketAddress server, Map<String, String> settings, List<InetSocketAddress> others) {}
+      InetSocketAddress server, Map<String, String> settings, List<InetSocketAddress> standbys) {}
 
   /** What the pipes ask of the JDBC side. */
   interface Source {
-    /** This one blocks. */
-    Login logIn() throws SQLException;
+    /** This one blocks. It is given its last result, if there is one. */
+    Login logIn(@Nullable Login last) throws SQLException;
 
     /** False if it must log in again before each new pipe. */
     default boolean routeLasts() {
@@ -64,6 +66,7 @@ final class Primary {
   private final Source source;
   private final Pipes reads;
   private final Pipes writes;
+  private final Standbys standbys;
   private final List<Pipe> unrouted = new ArrayList<>();
   private @Nullable Route route;
   private boolean doubted = true;
@@ -72,12 +75,15 @@ final class Primary {
   private boolean closed;
   private int misses;
   private long ticks;
+  private long usedInTick;
+  private volatile @Nullable Login login;
   private long policyVersion;
   private volatile boolean usable;
 
   Primary(Dialer dialer, Source source, int maxWaiting) {
     this.reads = new Pipes(this, Pipes.Size.READS, maxWaiting);
     this.writes = new Pipes(this, Pipes.Size.WRITES, maxWaiting);
+    this.standbys = new Standbys(dialer);
     this.dialer = dialer;
     this.source = source;
     String obstacle = dialer.obstacle();
@@ -92,12 +98,9 @@ final class Primary {
     return usable;
   }
 
-  Dialer dialer() {
-    return dialer;
-  }
-
-  @Nullable Route route() {
-    return route;
+  /** See {@link Standbys#both}. */
+  List<Pipe> standbys() {
+    return standbys.both();
   }
 
   void send(Request request) {
@@ -106,9 +109,10 @@ final class Primary {
       return;
     }
     (request.writes() ? writes : reads).send(request);
+    usedInTick = ticks;
     if (!ticking) {
       ticking = true;
-      Loop.runAfter(TICK_MILLIS, this::tick);
+      Loop.runOnBeat(TICK_MILLIS, this::tick);
     }
   }
 
@@ -120,18 +124,24 @@ final class Primary {
   }
 
   private void tick() {
+    ticks++;
     long version = source.policyVersion();
     // A tightening waits for each write that was checked before it, and a check lasts a second.
-    if (version != policyVersion || (version > 0 && ++ticks % 3 == 0 && writes.areStuck())) {
+    if (version != policyVersion || (version > 0 && ticks % 3 == 0 && writes.areStuck())) {
       policyVersion = version;
       writes.turnAway(new Request.Outdated());
     }
     long now = System.nanoTime();
     boolean reading = reads.tick(now);
-    ticking = writes.tick(now) || reading;
-    if (ticking) {
-      Loop.runAfter(TICK_MILLIS, this::tick);
+    ticking = (writes.tick(now) || reading || ticks - usedInTick < IDLE_TICKS) && !closed;
+    if (!ticking) {
+      standbys.close();
+      return;
     }
+    if (route != null && usable) {
+      standbys.tick(route, now);
+    }
+    Loop.runOnBeat(TICK_MILLIS, this::tick);
   }
 
   /** Call with a statement's error, which may say that the pipes lead to a former primary. */
@@ -159,7 +169,9 @@ final class Primary {
       source.noteAbandonedCommit();
     }
     doubted = true;
-    if (!unrouted.remove(pipe) && !pipe.wasReady() && ++misses >= MAX_MISSES && usable) {
+    // The pool would do no better with a server that is only slow, or gone.
+    boolean unfit = !(cause instanceof SQLTimeoutException || cause instanceof ConnectException);
+    if (!unrouted.remove(pipe) && !pipe.wasReady() && unfit && ++misses >= MAX_MISSES && usable) {
       log.warn("No statement is pipelined for now, since no pipe opens: {}", cause.toString());
       divert();
       Loop.runAfter(REST_MILLIS, () -> usable = true);
@@ -181,12 +193,18 @@ final class Primary {
   /** Blocks a thread of its own, and gives what the loop should then do. */
   private Runnable find() {
     try {
-      Login found = source.logIn();
+      Login found = source.logIn(login);
+      login = found;
       Map<String, String> settings = new HashMap<>(found.settings());
       settings.put("lock_timeout", LOCK_TIMEOUT);
       List<InetSocketAddress> others = new ArrayList<>(dialer.servers());
       others.remove(found.server());
-      return () -> take(new Route(found.server(), settings, others), found.obstacle());
+      Route next =
+          new Route(
+              found.server(),
+              settings,
+              dialer.followsKeepers() && others.size() == 2 ? others : List.of());
+      return () -> take(next, found.obstacle());
     } catch (SQLException | RuntimeException e) {
       return () -> {
         looking = false;
@@ -202,12 +220,20 @@ final class Primary {
   private void take(Route next, @Nullable String obstacle) {
     looking = false;
     doubted = false;
-    if (route != null && !route.server.equals(next.server)) {
+    Route last = route;
+    route = next;
+    if (last != null && !last.server.equals(next.server)) {
       misses = 0;
+      usable = true;
       reads.endUnless(unrouted::contains);
       writes.endUnless(unrouted::contains);
+      Pipe promoted = obstacle == null ? standbys.release(next.server) : null;
+      if (promoted != null) {
+        promoted.promote(reads, dialer, next.server);
+        reads.replaceAllBy(promoted);
+        writes.openAheadOfNeed();
+      }
     }
-    route = next;
     if (obstacle != null) {
       log.warn("No statement is pipelined, since {}", obstacle);
       doubted = true;
@@ -230,6 +256,7 @@ final class Primary {
 
   void close() {
     closed = true;
+    standbys.close();
     reads.endUnless(pipe -> false);
     writes.endUnless(pipe -> false);
     turnAway(new Request.Hopeless(Failures.closed()));

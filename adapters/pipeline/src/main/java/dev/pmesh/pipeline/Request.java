@@ -58,6 +58,18 @@ record Request(
     }
   }
 
+  /** Says that a statement was not sent, because the question for the lease met this error. */
+  static final class Unleased extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    final @Nullable String causeState;
+
+    Unleased(SQLException cause) {
+      super("the primary gave no lease", UNSENT);
+      this.causeState = cause.getSQLState();
+    }
+  }
+
   /** A query of the client's own. */
   static Request own(
       String sql,
@@ -80,8 +92,13 @@ record Request(
     return commitsBy != null && other.commitsBy != null && text.equals(other.text);
   }
 
-  Request answeredBy(Consumer<RowSet<io.vertx.sqlclient.Row>> other) {
-    return new Request(text, values, writes, commitsBy, deadline, other, onFailure);
+  Request heardBy(Consumer<RowSet<io.vertx.sqlclient.Row>> answer, Consumer<SQLException> failure) {
+    return new Request(text, values, writes, commitsBy, deadline, answer, failure);
+  }
+
+  Request asking(String otherText, Tuple otherValues) {
+    return new Request(
+        otherText, List.of(otherValues), writes, commitsBy, deadline, onAnswer, onFailure);
   }
 
   Request alone() {

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -145,13 +146,11 @@ public final class SqlClient implements AutoCloseable {
 
         Primary primary =
             new Primary(new Dialer(source), new GuardedSender.Source(guard), maxWaiting);
+        Copies copies = new Copies(primary, guard.database().clock());
+        guard.database().renewLeaseBy(copies::ping);
         return new SqlClient(
             new GuardedSender(
-                guarded,
-                guard,
-                primary,
-                new Copies(primary, guard.database().clock()),
-                pool(guarded)),
+                guarded, guard, primary, copies, pool(guarded), ConcurrentHashMap.newKeySet()),
             timeout);
       } catch (SQLException e) {
         throw new AssertionError("every guarded source has a guard", e);
@@ -165,8 +164,8 @@ public final class SqlClient implements AutoCloseable {
     public SqlClient buildUnguarded() {
       Preconditions.checkArgument(
           Dialer.hasMeshTls(source), "an unguarded client needs a source from Postgres.dataSource");
-      Primary primary = new Primary(new Dialer(source), () -> Login.plain(source), maxWaiting);
-      return new SqlClient(new PlainSender(primary, pool(source)), timeout);
+      Primary primary = new Primary(new Dialer(source), last -> Login.plain(source), maxWaiting);
+      return new SqlClient(new PlainSender(primary, new Hedging(primary), pool(source)), timeout);
     }
 
     private Pool pool(DataSource connections) {

@@ -36,6 +36,7 @@ final class Text {
 
   private final @Nullable NativeQuery query;
   private final boolean append;
+  private final @Nullable String onStandby;
   private final Map<List<String>, String> byTypes = new ConcurrentHashMap<>();
 
   /** Goes around the statement. */
@@ -50,6 +51,7 @@ final class Text {
 
   private Text(String sql) {
     this.query = parse(sql);
+    this.onStandby = PlainLookup.onStandby(sql);
     this.append =
         query != null
             && query.command.getType() == SqlCommandType.INSERT
@@ -93,6 +95,11 @@ final class Text {
     lockWaitsInARow = 0;
   }
 
+  /** See {@link PlainLookup#onStandby}. */
+  @Nullable String onStandby() {
+    return onStandby;
+  }
+
   boolean isAppend() {
     return append;
   }
@@ -119,11 +126,20 @@ final class Text {
    * from the column, and cuts a {@code long} down to an {@code int} without a word.
    */
   String typedFor(List<@Nullable Object> values, boolean toDescribe) {
+    return typedIn(toDescribe ? NO_ROW : frame, values);
+  }
+
+  /** The same for a query with the columns of one that is described. */
+  String typedLike(Text described, List<@Nullable Object> values) {
+    return typedIn(described.frame, values);
+  }
+
+  private String typedIn(@Nullable String around, List<@Nullable Object> values) {
     List<String> types = new ArrayList<>(values.size() + 1);
     for (Object value : values) {
       types.add(Values.typeOf(value));
     }
-    types.add(toDescribe ? NO_ROW : Objects.requireNonNullElse(frame, BARE));
+    types.add(Objects.requireNonNullElse(around, BARE));
     return remembered(byTypes, MAX_TYPINGS, types, this::typed);
   }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.HikariPoolMXBean;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.Site.Answer;
@@ -172,6 +174,10 @@ final class Clients implements AutoCloseable {
     }
     assertThat(run.get().orElse(null)).doesNotThrowAnyException();
     return excused;
+  }
+
+  HikariPoolMXBean poolOfApp() {
+    return field("sender.pool.connections", HikariDataSource.class).getHikariPoolMXBean();
   }
 
   private <T> T field(String path, Class<T> type) {

@@ -2,17 +2,26 @@ package dev.pmesh.jdbc;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariPoolMXBean;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +31,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 @Timeout(150)
 class PipesOnThreeCopiesTest extends OnThreeCopies {
   private interface Reads {
-    void run(Clients clients, List<PostgresNode> standbys) throws Exception;
+    void run(Clients clients, List<PostgresNode> standbys, SlowLink link) throws Exception;
   }
 
   private void withASlowPrimary(Reads reads) throws Exception {
@@ -30,12 +39,9 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
     List<PostgresNode> standbys =
         copies.keySet().stream().filter(node -> !node.equals(leader)).toList();
     PGSimpleDataSource source = site.plain(Role.SERVICE, "app");
-    int[] ports = source.getPortNumbers();
-    int at = List.copyOf(copies.keySet()).indexOf(leader);
-    try (SlowLink link = new SlowLink(ports[at]);
+    source.setApplicationName("slowed");
+    try (SlowLink link = linkToPrimaryIn(source);
         Clients clients = new Clients(site)) {
-      ports[at] = link.port();
-      source.setPortNumbers(ports);
       clients.use("app", SqlClient.newBuilder(source).timeout(PATIENCE));
       clients.ask("app", Clients.READ, 1L).get();
       link.delay(60);
@@ -44,14 +50,131 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
               () ->
                   clients.ask("app", Clients.READ, 1L).get().label().isEmpty()
                       && hasRead(standbys));
-      reads.run(clients, standbys);
+      reads.run(clients, standbys, link);
+    }
+  }
+
+  private SlowLink linkToPrimaryIn(PGSimpleDataSource source) throws Exception {
+    int[] ports = source.getPortNumbers();
+    int at = List.copyOf(copies.keySet()).indexOf(primary());
+    SlowLink link = new SlowLink(ports[at]);
+    ports[at] = link.port();
+    source.setPortNumbers(ports);
+    return link;
+  }
+
+  @Test
+  void standbysAnswerForASilentPrimaryOnNoNewConnectionAndNeverWithAnOldRow() throws Exception {
+    withASlowPrimary(
+        (clients, standbys, link) -> {
+          clients.put(1, "quaker").get();
+          Answer first = new Answer(List.of("[quaker]"), List.of());
+          assertReadsItsOwnWrites(
+              link,
+              () -> clients.ask("app", Clients.READ, 1L),
+              first,
+              () -> clients.put(1, "sikh", "religion").get(),
+              new Answer(List.of("[sikh]"), List.of("religion")));
+        });
+  }
+
+  @Test
+  void theyDoSoForAnUnguardedClientToo() throws Exception {
+    site.admin("CREATE TABLE public.plain (id bigint PRIMARY KEY, body text)");
+    PGSimpleDataSource source = site.plain(Role.OPERATOR, "ops");
+    source.setApplicationName("slowed");
+    try (SlowLink link = linkToPrimaryIn(source);
+        SqlClient client = SqlClient.newBuilder(source).timeout(PATIENCE).buildUnguarded()) {
+      client.update("INSERT INTO plain VALUES (1, 'old')").toCompletableFuture().get();
+      assertReadsItsOwnWrites(
+          link,
+          () ->
+              client
+                  .query("SELECT body FROM plain WHERE id = ?", 1L)
+                  .thenApply(String::valueOf)
+                  .toCompletableFuture(),
+          "[[old]]",
+          () -> client.update("UPDATE plain SET body = 'new'").toCompletableFuture().get(),
+          "[[new]]");
+    }
+  }
+
+  private <T> void assertReadsItsOwnWrites(
+      SlowLink link, Supplier<Future<T>> read, T before, ThrowingRunnable write, T after)
+      throws Exception {
+    PostgresNode leader = primary();
+    List<PostgresNode> standbys = copies.keySet().stream().filter(n -> !n.equals(leader)).toList();
+    assertThat(withNoPrimary(link, read)).isEqualTo(before);
+    List<String> backends = backendsOn(standbys);
+    awaitOnEach(standbys, "SELECT pg_wal_replay_pause()");
+    awaitOnEach(standbys, "SELECT 1 WHERE pg_get_wal_replay_pause_state() = 'paused'");
+    assertThatCode(write::run).doesNotThrowAnyException();
+
+    Future<T> late;
+    try (AutoCloseable silence = link.hold()) {
+      late = read.get();
+      assertThatThrownBy(() -> late.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
+    assertThat(late.get()).isEqualTo(after);
+    awaitOnEach(standbys, "SELECT pg_wal_replay_resume()");
+    assertThat(withNoPrimary(link, read)).isEqualTo(after);
+    assertThat(backendsOn(standbys)).containsExactlyElementsOf(backends);
+  }
+
+  /** Between its tries, the client can learn what the primary shows. */
+  private static <T> T withNoPrimary(SlowLink link, Supplier<Future<T>> read) throws Exception {
+    while (true) {
+      read.get().get();
+      try (AutoCloseable silence = link.hold()) {
+        return read.get().get(200, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException notYet) {
+        // The test's own limit ends this.
+      }
+    }
+  }
+
+  private static List<String> backendsOn(List<PostgresNode> servers) throws SQLException {
+    List<String> all = new ArrayList<>();
+    for (PostgresNode server : servers) {
+      try (Connection admin = server.admin()) {
+        // The newest, since those of the first search for the primary do not stay.
+        all.addAll(
+            Fixtures.run(
+                admin,
+                "SELECT max(backend_start) FROM pg_stat_activity WHERE application_name = 'slowed'"));
+      }
+    }
+    return all;
+  }
+
+  @Test
+  void aFailoverTakesNoConnectionOfThePool() throws Exception {
+    try (Clients clients = new Clients(site)) {
+      for (int i = 0; i < 3; i++) {
+        clients.put(1, "quaker", "religion").get();
+        clients.ask("app", Clients.READ, 1L).get();
+      }
+      HikariPoolMXBean pool = clients.poolOfApp();
+      pool.softEvictConnections();
+      requireNonNull(copies.get(primary())).kill();
+
+      List<CompletableFuture<Answer>> reads =
+          Stream.generate(() -> clients.ask("app", Clients.READ, 1L)).limit(100).toList();
+      for (CompletableFuture<Answer> read : reads) {
+        assertThat(read.get()).isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
+      }
+      awaitNewPrimary(clients);
+      clients.put(2, "sikh", "religion").get();
+      assertThat(clients.ask("app", Clients.READ, 2L).get())
+          .isEqualTo(new Answer(List.of("[sikh]"), List.of("religion")));
+      assertThat(pool.getTotalConnections()).isZero();
     }
   }
 
   @Test
   void readsLeaveASlowPrimaryAndStillShowEveryAcknowledgedWrite() throws Exception {
     withASlowPrimary(
-        (clients, standbys) -> {
+        (clients, standbys, link) -> {
           for (PostgresNode standby : standbys) {
             try (Connection admin = standby.admin()) {
               Fixtures.run(admin, "ALTER SYSTEM SET recovery_min_apply_delay = '150ms'");
@@ -73,7 +196,7 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
   void butNoneThatThePrimaryHasYetToShow() throws Exception {
     String row = "SELECT 1 FROM public.notes WHERE id = 10";
     withASlowPrimary(
-        (clients, standbys) -> {
+        (clients, standbys, link) -> {
           try (Connection writer =
               site.lock("INSERT INTO notes (id, body, pmesh_label) VALUES (10, 'early', '-')")) {
             String backend = Fixtures.run(writer, "SELECT pg_backend_pid()").get(0);
@@ -100,6 +223,11 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
         });
   }
 
+  /** No standby answers for a row that is missing. */
+  private static void awaitNewPrimary(Clients clients) throws Exception {
+    assertThat(clients.ask("app", Clients.READ, 99L).get().rows()).isEmpty();
+  }
+
   private static void signal(String signal, String process) throws Exception {
     assertThat(new ProcessBuilder("kill", signal, process).start().waitFor()).isZero();
   }
@@ -112,12 +240,11 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
     }
   }
 
-  /** The question about transactions follows each answer to a read. */
   private static boolean hasRead(List<PostgresNode> standbys) throws SQLException {
     for (PostgresNode standby : standbys) {
       try (Connection admin = standby.admin()) {
         String readers =
-            "SELECT 1 FROM pg_stat_activity WHERE usename = 'service:app' AND query ~ 'notes|pg_xact_status'";
+            "SELECT 1 FROM pg_stat_activity WHERE usename = 'service:app' AND query ~ 'notes'";
         if (!Fixtures.run(admin, readers).isEmpty()) {
           return true;
         }
@@ -145,6 +272,7 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
       }
       assertThat(clients.ask("app", Clients.READ, 1L).get())
           .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
+      awaitNewPrimary(clients);
       CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
           .exceptionally(failure -> null)
           .get();

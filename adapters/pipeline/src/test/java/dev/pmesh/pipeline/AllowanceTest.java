@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class AllowanceTest {
-  private final Allowance allowance = new Allowance(8, 32, 0);
+  private final Allowance allowance = new Allowance(8, 32, 40_000, 0);
   private long seconds;
 
   private int afterASecondOfFullPipes(int commitMillis) {

@@ -1,23 +1,26 @@
 package dev.pmesh.jdbc.failover;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
-import java.lang.ref.WeakReference;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +28,19 @@ import org.jspecify.annotations.Nullable;
  * leaves callers waiting, and then asks all at once, so that one which is frozen delays nothing.
  */
 final class PrimaryFinder {
-  private static final int TICK_MILLIS = 50;
+  private static final int TICK_MILLIS = 100;
+
+  /** Keepers leave a silent primary its role for longer than this. */
   private static final int SILENT_TICKS = 3;
-  private static final int SUSPECT_TICKS = 40;
-  private static final int ASK_MILLIS = 25;
+
+  private static final int SUSPECT_TICKS = 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final int ASK_MILLIS = 50;
 
   /** A silence that lasts this long is more likely a long query, so it asks less often. */
   private static final long EAGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int CALM_ASK_MILLIS = 250;
+  private static final int CALM_ASK_MILLIS = 500;
 
   /** A busy server is silent again and again, and connections are dear. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -48,6 +55,19 @@ final class PrimaryFinder {
       new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-primary-%d").build();
   private static final ScheduledExecutorService TIMER =
       Executors.newSingleThreadScheduledExecutor(THREADS);
+
+  /** All of this process's, which share one wake-up. */
+  private static final Set<PrimaryFinder> ALL =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+  static {
+    var unused =
+        TIMER.scheduleWithFixedDelay(
+            () -> ALL.forEach(PrimaryFinder::tick),
+            TICK_MILLIS,
+            TICK_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
 
   private final Map<String, Server> servers;
   private final Set<String> beingAsked = new HashSet<>();
@@ -66,7 +86,7 @@ final class PrimaryFinder {
   /** Takes the servers by address. */
   PrimaryFinder(Map<String, Server> servers) {
     this.servers = servers;
-    tickLater(new WeakReference<>(this));
+    ALL.add(this);
   }
 
   /**
@@ -135,18 +155,6 @@ final class PrimaryFinder {
                     failures.values().stream().findAny().orElse(null)));
   }
 
-  private static void tickLater(WeakReference<PrimaryFinder> reference) {
-    Runnable tick =
-        () -> {
-          PrimaryFinder finder = reference.get();
-          if (finder != null) {
-            finder.tick();
-            tickLater(reference);
-          }
-        };
-    var unused = TIMER.schedule(tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
   private synchronized void tick() {
     boolean silent = suspectTicks > 0;
     suspectTicks = Math.max(0, suspectTicks - 1);
@@ -165,14 +173,18 @@ final class PrimaryFinder {
     servers.forEach(
         (address, server) -> {
           if (beingAsked.add(address)) {
-            THREADS.newThread(() -> keepAsking(address, server.anyRole)).start();
+            THREADS.newThread(() -> keepAsking(address, server)).start();
           }
         });
   }
 
-  private void keepAsking(String address, Work<Connection> server) {
+  private void keepAsking(String address, Server server) {
     for (boolean wanted = awaitNeed(address); wanted; ) {
-      try (Connection connection = server.run()) {
+      if (askLookout(address, server)) {
+        wanted = restAndAwaitNeed(address);
+        continue;
+      }
+      try (Connection connection = server.anyRole.run()) {
         for (; wanted; wanted = restAndAwaitNeed(address)) {
           note(address, Queries.run(connection, TERM));
         }
@@ -181,6 +193,19 @@ final class PrimaryFinder {
         wanted = wanted && restAndAwaitNeed(address);
       }
     }
+  }
+
+  /** Whether a connection that is open anyway has answered. */
+  private boolean askLookout(String address, Server server) {
+    for (ShardDataSource.Lookout lookout : server.traffic.lookouts) {
+      try {
+        note(address, Uninterruptibles.getUninterruptibly(lookout.ask(TERM, PATIENCE), PATIENCE));
+        return true;
+      } catch (ExecutionException | TimeoutException e) {
+        // A connection of its own will tell why.
+      }
+    }
+    return false;
   }
 
   /** Gives false, and counts the thread as ended, once nothing has needed it for a while. */

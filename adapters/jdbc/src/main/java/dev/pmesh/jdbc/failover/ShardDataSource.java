@@ -9,8 +9,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -38,6 +40,22 @@ public final class ShardDataSource extends PGSimpleDataSource {
 
     /** Its server has been replaced. This must not block. */
     void cut();
+  }
+
+  /** For an adapter: a connection to a standby that another driver holds. */
+  public interface Lookout {
+    /** The first column of a query's rows. This must not block. */
+    Future<List<String>> ask(String query, Duration patience);
+  }
+
+  /** For an adapter: asks there whether that server has been promoted, until the result is run. */
+  public synchronized Runnable lookOutFrom(String address, Lookout lookout) {
+    Server server = routes == null ? null : routes.finder.at(address);
+    if (server == null) {
+      return () -> {};
+    }
+    server.traffic().lookouts.add(lookout);
+    return () -> server.traffic().lookouts.remove(lookout);
   }
 
   /** For an adapter: watches a line like this source's own, until the result is run. */

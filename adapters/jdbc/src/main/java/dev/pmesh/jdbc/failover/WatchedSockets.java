@@ -30,6 +30,7 @@ public final class WatchedSockets extends SocketFactory {
     final String key = UUID.randomUUID().toString();
     private final Set<Watched> open = ConcurrentHashMap.newKeySet();
     final Set<ShardDataSource.Line> lines = ConcurrentHashMap.newKeySet();
+    final Set<ShardDataSource.Lookout> lookouts = ConcurrentHashMap.newKeySet();
     private volatile boolean answered;
 
     /** Whether a caller is waiting, and nobody has had an answer since this was last asked. */

@@ -3,9 +3,11 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.internal.guard.check.Readers;
 import dev.pmesh.jdbc.internal.guard.plan.Plan;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Schema;
+import dev.pmesh.sql.UntraceableException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -69,6 +71,39 @@ public final class Guard {
     }
     Plan plan = known.cached(sql);
     return plan == null ? null : PipedRun.of(this, known, current, plan, values);
+  }
+
+  /**
+   * Fetches what {@link #piped} may lack for a statement, on the guard's own connection. Those who
+   * call this together want the same few things, and so take turns.
+   *
+   * @param stale a schema that the server has turned down
+   * @param unleased whether the caller could not renew the primary's lease
+   */
+  public synchronized Schema catchUp(String sql, @Nullable Schema stale, boolean unleased)
+      throws SQLException {
+    Schema schema = stale == null ? database.schema() : database.refresh(stale);
+    try {
+      if (unleased || database.current() == null) {
+        database.requireCurrent(schema);
+      }
+    } catch (SQLException e) {
+      if (Stop.of(e) != Stop.STALE) {
+        throw e;
+      }
+      database.requireCurrent(database.refresh(schema));
+    }
+    Plans known = plans();
+    Plan plan = known.peek(sql);
+    try {
+      plan = plan != null ? plan : known.analyze(sql, database.spare(), table -> {});
+    } catch (UntraceableException refusedOnAConnection) {
+      return known.schema();
+    }
+    if (plan.writes() && !database.clock().hasSample()) {
+      database.spare().call(database.clock()::sampled);
+    }
+    return known.schema();
   }
 
   public Gate gate() {

@@ -16,8 +16,10 @@ import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
 import dev.pmesh.jdbc.internal.guard.plan.Step.Phase;
 import dev.pmesh.jdbc.internal.guard.plan.Steps;
 import dev.pmesh.jdbc.internal.guard.plan.Steps.Way;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.List;
@@ -40,6 +42,7 @@ public final class PipedRun {
   private final Plan plan;
   private final Database.Current current;
   private final List<@Nullable Object> values;
+  private final ServerClock clock;
   private final Zone zone;
   private final GivenValues given = new GivenValues();
   private final @Nullable SelfCommit commit;
@@ -57,6 +60,7 @@ public final class PipedRun {
     this.plan = steps.plan();
     this.current = current;
     this.values = values;
+    this.clock = database.clock();
     this.zone = guard.gate().zone();
     run = new Run(null, plans, database, guard.service().about(steps.attribution()), given, steps);
     run.perform(Phase.BEFORE);
@@ -101,6 +105,11 @@ public final class PipedRun {
   /** One of a few objects, however often a statement runs. */
   public Sql sql() {
     return sql;
+  }
+
+  /** For a lookup only: see {@link Lookup#onStandby}. Its answer is judged like any other. */
+  public Sql onStandby() {
+    return requireNonNull(((ReadPlan) plan).lookup()).onStandby();
   }
 
   /** The value for one of {@link Sql#parameters}. */
@@ -169,6 +178,12 @@ public final class PipedRun {
     }
     SQLException error =
         new SQLException("", mayBeCrash(sqlState) ? Queries.OUTCOME_UNKNOWN : sqlState);
+    if (Stop.of(error) == Stop.LATE) {
+      // Without its sample of the server's clock, no write would be piped.
+      commit.metNoRow();
+      clock.doubt();
+      return true;
+    }
     commit.failed(error);
     if (!Deadline.isOutcomeUnknown(error)) {
       return true;

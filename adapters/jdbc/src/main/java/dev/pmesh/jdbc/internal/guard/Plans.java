@@ -109,6 +109,12 @@ final class Plans {
     return schema.fingerprints().check(stamp, relations);
   }
 
+  /** As {@link #cached}, for a caller that will not run it. */
+  @Nullable Plan peek(String sql) {
+    Cached entry = recent.get(sql);
+    return entry == null ? null : entry.plan;
+  }
+
   /** Null also if the policy no longer allows it, in which case {@link #analyze} says why. */
   @Nullable Plan cached(String sql) {
     Cached entry = recent.get(sql);

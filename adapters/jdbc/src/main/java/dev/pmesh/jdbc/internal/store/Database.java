@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -62,6 +65,7 @@ public final class Database implements AutoCloseable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-token").build());
   private final Future<?> ticks;
   private volatile @Nullable Known known;
+  private volatile @Nullable Function<Current, Future<?>> renewer;
   private @Nullable Mark verifiedMark;
   private volatile String lastRemoval = "";
   private volatile boolean written;
@@ -93,11 +97,29 @@ public final class Database implements AutoCloseable {
     this.spare = new SpareConnection(servers);
     this.forTokens = new SpareConnection(servers);
     this.forLease = new SpareConnection(servers);
-    this.lastCommit = new LastCommit(gate.registry(), () -> requireCurrent(schema()));
+    this.lastCommit = new LastCommit(gate.registry(), this::ping);
     long first = ThreadLocalRandom.current().nextLong(1000L * TICK_SECONDS);
     this.ticks =
         timer.scheduleWithFixedDelay(
             this::tick, first, 1000L * TICK_SECONDS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Has a client that keeps connections open renew the lease when no statement does. */
+  public void renewLeaseBy(Function<Current, Future<?>> client) {
+    renewer = client;
+  }
+
+  private void ping() throws SQLException {
+    Current now = current();
+    Function<Current, Future<?>> client = renewer;
+    if (client != null && now != null && now.lease != null && now.lease.hasRunOut()) {
+      try {
+        Uninterruptibles.getUninterruptibly(client.apply(now), ONE_FAILOVER);
+      } catch (ExecutionException | TimeoutException e) {
+        throw new SQLException("the primary gave no lease", e);
+      }
+    }
+    requireCurrent(schema());
   }
 
   /** For callers whose own connection is in a transaction, or on a standby. */
@@ -393,6 +415,13 @@ public final class Database implements AutoCloseable {
     Schema schema = schemaAt(found.at(epoch(access) + server(found.stamp())));
     ReadLease lease = Place.isKept(run) ? new ReadLease() : null;
     if (lease != null
+        && last != null
+        && last.run.equals(run)
+        && last.number == number
+        && epoch(last.schema.stamp()).equals(epoch(schema.stamp()))) {
+      schema.inherit(last.schema);
+    }
+    if (lease != null
         && (last == null || last.lease == null || last.lease.endsWithin(ONE_FAILOVER.negated()))) {
       lease.begin(access, schema);
     }
@@ -414,7 +443,10 @@ public final class Database implements AutoCloseable {
 
   /** Verifying may start a new epoch. The rest of the stamp must stay as it was verified. */
   private static String epoch(Access access) throws SQLException {
-    String stamp = access.run(STAMP).get(0);
+    return epoch(access.run(STAMP).get(0));
+  }
+
+  private static String epoch(String stamp) {
     return stamp.substring(0, stamp.indexOf('/'));
   }
 

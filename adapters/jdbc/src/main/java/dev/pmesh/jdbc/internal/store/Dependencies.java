@@ -83,6 +83,10 @@ public final class Dependencies {
     this.stamp = stamp;
   }
 
+  void inherit(Dependencies earlier) {
+    known = earlier.known;
+  }
+
   /** One step of the search, as the body of a function that the database's triggers call. */
   public static String stepAsFunction() {
     return STEP.replace("?::text[]", "$1").replace("?::int8[]", "$2").replace("(?)", "($3)");

@@ -32,6 +32,14 @@ public final class Fingerprints {
     read.addAll(table.prints());
   }
 
+  /** Takes over what those have read, unless the database's code has changed since. */
+  boolean inherit(Fingerprints earlier) {
+    if (code == earlier.code) {
+      read.addAll(earlier.read);
+    }
+    return code == earlier.code;
+  }
+
   /** Whether the server has changed any of it. */
   boolean areOutdated(Access access) throws SQLException {
     List<Print> all = List.copyOf(read);

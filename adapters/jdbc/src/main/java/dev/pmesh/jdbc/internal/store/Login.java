@@ -28,8 +28,20 @@ public record Login(
       WHERE current_setting(name, true) IS NOT NULL AND name NOT IN (SELECT name FROM (%s) logs)"""
           .formatted(GuardRole.QUIET_LOG);
 
-  /** As a guard's connections to the primary are. */
-  public static Login guarded(Database database) throws SQLException {
+  /**
+   * As a guard's connections to the primary are. Among three copies only the address is new after
+   * the last time, and the guard's own connection tells that.
+   */
+  public static Login guarded(Database database, @Nullable Login last) throws SQLException {
+    if (last != null && last.obstacle == null && database.servers().followsKeepers()) {
+      return database
+          .spare()
+          .call(
+              connection -> {
+                Queries.run(connection, "SELECT 1");
+                return new Login(serverOf(connection), last.settings, null);
+              });
+    }
     Connection physical = database.servers().primary().getConnection();
     GuardRole.Taken session = GuardRole.takeOver(physical);
     try (Connection taken = session.connection()) {
@@ -51,10 +63,14 @@ public record Login(
     }
   }
 
-  private static Login of(Connection connection, @Nullable String obstacle) throws SQLException {
+  private static InetSocketAddress serverOf(Connection connection) throws SQLException {
     HostSpec host = connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
+    return new InetSocketAddress(host.getHost(), host.getPort());
+  }
+
+  private static Login of(Connection connection, @Nullable String obstacle) throws SQLException {
     return new Login(
-        new InetSocketAddress(host.getHost(), host.getPort()),
+        serverOf(connection),
         ImmutableMap.copyOf(
             Queries.list(
                 connection, SETTINGS, row -> Map.entry(row.getString(1), row.getString(2)))),

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * until every promise from before the loss has run out.
  */
 public final class ReadLease {
+  /** The server's time, what is left of its lease, and the oldest transaction that is under way. */
   public static final String REMAINING =
-      "SELECT pmesh.millis(clock_timestamp()), pmesh.serving() WHERE pmesh.at(?) IS NULL";
+      "SELECT pmesh.millis(clock_timestamp()), pmesh.serving(),"
+          + " pg_snapshot_xmin(pg_current_snapshot())::text::bigint WHERE pmesh.at(?) IS NULL";
 
   /** A little more than a keeper grants. */
   private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(420);
@@ -39,7 +41,7 @@ public final class ReadLease {
   private record Loss(long seen, long lead) {}
 
   public interface Question {
-    /** Takes the columns of {@link #REMAINING}, and gives whether they prove anything. */
+    /** Takes the first columns of {@link #REMAINING}, and gives whether they prove anything. */
     @CanIgnoreReturnValue
     boolean answer(long serverMillis, long remainingMillis);
   }

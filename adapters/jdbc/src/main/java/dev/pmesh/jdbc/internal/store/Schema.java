@@ -9,6 +9,7 @@ import dev.pmesh.sql.UntraceableException;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +40,7 @@ public final class Schema {
 
   private final String stamp;
   private final String database;
+  private final boolean decodable;
   private final Qualifier qualifier;
   private final Dependencies dependencies;
   private final Purity purity;
@@ -63,11 +65,26 @@ public final class Schema {
     this.onRenamed = onRenamed;
     this.stamp = found.stamp();
     this.database = found.name();
+    this.decodable = found.decodable();
     this.fingerprints = new Fingerprints(found.code());
     this.qualifier = Qualifier.database(database);
     this.dependencies = new Dependencies(stamp);
     this.capture = new ChangeCapture(found);
     this.purity = new Purity(dependencies, stamp);
+  }
+
+  /**
+   * Call before this is shared, with the same epoch's schema on a former primary whose every commit
+   * this one has. Else all of a new primary's guards would read its catalog at once.
+   */
+  void inherit(Schema former) {
+    // First, since a table's fingerprint is noted before it is listed.
+    Map<List<String>, Table> known = Map.copyOf(former.tables.asMap());
+    // Replication slots belong to one server.
+    if (!decodable && !former.decodable && fingerprints.inherit(former.fingerprints)) {
+      dependencies.inherit(former.dependencies);
+      tables.putAll(known);
+    }
   }
 
   public String stamp() {

@@ -19,6 +19,7 @@ public final class ServerClock {
   private static final double DRIFT_SECONDS = 0.02;
 
   private volatile @Nullable Sample sample;
+  private volatile boolean doubted;
 
   /** The server read its clock before {@code localNanos}. */
   private record Sample(Time server, long localNanos) {}
@@ -47,11 +48,17 @@ public final class ServerClock {
 
   /** Whether a client that cannot wait for {@link #NOW} should ask it ahead of need. */
   public boolean isDue() {
-    return !isYoungerThan(SAMPLE_LIFE_NANOS / 2);
+    return doubted || !isYoungerThan(SAMPLE_LIFE_NANOS / 2);
   }
 
   public void note(Time server) {
     sample = new Sample(server, HolderClock.nanos());
+    doubted = false;
+  }
+
+  /** The clock may have stepped ahead. Until the next sample, that only makes deadlines early. */
+  public void doubt() {
+    doubted = true;
   }
 
   private boolean isYoungerThan(long nanos) {

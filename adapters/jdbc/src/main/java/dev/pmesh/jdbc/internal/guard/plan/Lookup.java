@@ -16,17 +16,30 @@ import org.jspecify.annotations.Nullable;
  * two more columns: the label of the key's row, which is null if there is none, and the rest.
  */
 public final class Lookup {
+  private static final String IF_OLDER =
+      "CASE WHEN pg_catalog.age(%s.xmin) OPERATOR(pg_catalog.>) pg_catalog.age(?::pg_catalog.text::pg_catalog.xid8::pg_catalog.xid) THEN %s END AS %s";
+
   private final Footprint footprint;
   private final Sql usual;
   private final Supplier<Sql> marked;
+  private final Supplier<Sql> onStandby;
 
   /** A mere hint: whether the table has had a delete. Both statements are right either way. */
   private boolean seemsMarked;
 
   private Lookup(Analysis analysis, Footprint footprint) {
     this.footprint = footprint;
-    this.usual = render(analysis, false);
-    this.marked = Suppliers.memoize(() -> render(analysis, true));
+    String alias = analysis.scans().get(0).alias();
+    String label = alias + "." + StoredLabel.COLUMN;
+    this.usual = render(analysis, Sql.of(label), false);
+    this.marked = Suppliers.memoize(() -> render(analysis, Sql.of(label), true));
+    this.onStandby =
+        Suppliers.memoize(
+            () ->
+                render(
+                    analysis,
+                    Sql.of(IF_OLDER.formatted(alias, label, StoredLabel.COLUMN), -1),
+                    false));
   }
 
   /** Null for any other query. */
@@ -45,12 +58,18 @@ public final class Lookup {
     return seemsMarked ? marked.get() : usual;
   }
 
-  private Sql render(Analysis analysis, boolean looksFirst) {
+  /**
+   * The same, with a transaction's id as its parameter -1. The row's label is also null unless an
+   * earlier transaction wrote that row.
+   */
+  public Sql onStandby() {
+    return onStandby.get();
+  }
+
+  private Sql render(Analysis analysis, Sql own, boolean looksFirst) {
     Input input = footprint.inputs().get(0);
     KeyRange key = Objects.requireNonNull(input.range());
     Tombstones tombstones = new Tombstones(input.table());
-    Sql own = Sql.of(analysis.scans().get(0).alias() + "." + StoredLabel.COLUMN);
-
     return Sql.concat(
         "WITH q AS (",
         analysis.render(Rewrite.appending(own)),
