@@ -2,7 +2,7 @@
 
 **Problem.** On [the whole fleet](whole-fleet.md), a primary was killed for 6 s. About 2,300 requests failed each second for 11 s, and 32,271 in all. The manual says half a second.
 
-The fleet's logs of keepers were not at hand, so **the cause there is inferred.** This page shows which mechanisms give such a shape on one machine. It changes no code.
+The fleet's logs of keepers were not at hand, so **the cause there is inferred.** This page shows which mechanisms give such a shape on one machine. [A later page](starved-primaries.md) measures the clients' return, and has the cures.
 
 ## Measurements
 

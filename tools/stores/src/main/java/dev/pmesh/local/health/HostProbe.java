@@ -17,10 +17,22 @@ import org.slf4j.LoggerFactory;
  * left out, and so are pauses for garbage, because a peer that took over the load would have them
  * too.
  */
-public record HostProbe(Starvation starvation) {
+public final class HostProbe {
   private static final Logger LOG = LoggerFactory.getLogger(HostProbe.class);
   private static final Duration NAP = Duration.ofMillis(5);
   private static final Duration WINDOW = Duration.ofMillis(500);
+
+  private final Starvation starvation;
+  private volatile int busyPercent;
+
+  public HostProbe(Starvation starvation) {
+    this.starvation = starvation;
+  }
+
+  /** How much of this machine has lately not been idle. */
+  public int busyPercent() {
+    return busyPercent;
+  }
 
   /** Goes on for as long as the process lives. */
   public void start() {
@@ -37,6 +49,7 @@ public record HostProbe(Starvation starvation) {
         Strain.Counts after = Strain.Counts.now();
         long ticks = Math.max(1, after.ticks() - before.ticks());
         long stolen = 100 * (after.stolen() - before.stolen()) / ticks;
+        busyPercent = (int) (busyPercent + 100 - 100 * (after.idle() - before.idle()) / ticks) / 2;
         starvation.measured((int) Math.min(100, Math.max(0, Math.max(paused, stolen))));
       } catch (IOException e) {
         LOG.debug("The kernel does not say what is withheld", e);

@@ -1,12 +1,14 @@
 package dev.pmesh.local.keeper;
 
 import dev.pmesh.local.health.Health;
+import dev.pmesh.local.health.Starvation;
 import dev.pmesh.local.keeper.Request.Reply;
 import java.io.IOException;
 import java.util.function.Supplier;
 
 /** Keeps asking one peer whether it is well. */
-record Checkup(Link link, Supplier<Request> question, Health health) implements Runnable {
+record Checkup(Link link, Supplier<Request> question, Health health, Starvation starvation)
+    implements Runnable {
   @Override
   public void run() {
     while (true) {
@@ -15,6 +17,7 @@ record Checkup(Link link, Supplier<Request> question, Health health) implements 
         Reply reply = link.call(question.get());
         boolean well = reply.seat().equals(Reply.WELL);
         health.answeredBy(reply.standing().copy(), Keeper.millis() - sent, well);
+        starvation.heard(reply.standing().copy(), reply.shortfall());
       } catch (IOException down) {
         // It then counts as unwell.
       }

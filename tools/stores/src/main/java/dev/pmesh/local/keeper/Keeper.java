@@ -3,7 +3,9 @@ package dev.pmesh.local.keeper;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.local.health.DiskProbe;
 import dev.pmesh.local.health.Health;
+import dev.pmesh.local.health.HostProbe;
 import dev.pmesh.local.health.LinkProbe;
+import dev.pmesh.local.health.Starvation;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
@@ -57,6 +59,9 @@ public final class Keeper {
   private final DiskWitness witness;
   private final Lives lives = new Lives();
   private final Health health = new Health(Shard.COPIES - 1, Keeper::millis);
+  private final Starvation starvation = new Starvation(Keeper::millis);
+  private final HostProbe host = new HostProbe(starvation);
+  private final Shortage shortage = new Shortage(millis());
   private final Path farewell;
   private final String seat;
 
@@ -64,6 +69,7 @@ public final class Keeper {
   private final ReentrantLock lock = new ReentrantLock(true);
 
   private volatile @Nullable Leadership leadership;
+  private boolean shortOfCores;
   private volatile boolean stopping;
   private volatile long steppedAt = millis();
   private volatile long recoveredAt = millis();
@@ -134,10 +140,12 @@ public final class Keeper {
     shard.noteIn(node.dir());
     witness.start(() -> allegiance.standing().whole() && node.hasData());
     DiskProbe.start(node.dir(), health);
+    host.start();
     for (int other : shard.others(shard.indexOf(node.name()))) {
       spawn(
           "checkup",
-          new Checkup(new Link(shard, other, node.credentials()), this::question, health));
+          new Checkup(
+              new Link(shard, other, node.credentials()), this::question, health, starvation));
       Copy peer = shard.copies().get(other);
       new LinkProbe(health, other, peer.host(), peer.keeperPort()).start();
     }
@@ -147,6 +155,7 @@ public final class Keeper {
         inTouchAt = millis() + IN_TOUCH_MILLIS;
         canvasser.keepInTouch();
       }
+      shortOfCores = shortage.lasts(starvation.percent(), host.busyPercent(), millis());
       if (step()) {
         backoff = replica.isUp() ? 0 : backoff;
       } else {
@@ -228,22 +237,28 @@ public final class Keeper {
     long wall = System.currentTimeMillis();
     own.flushed(server.extendLease(wall + own.grantMillis(health.mayYieldSoon())));
     server.report(own.unfit());
+    Optional<String> starved =
+        starvation.reason().filter(any -> shortOfCores && health.peersAreWell());
     Optional<String> sick =
         own.isUnfollowed(server.isFollowed())
             ? Optional.of("no standby can fetch its log")
-            : health.reasonToYield();
+            : health.reasonToYield().or(() -> starved);
     if (sick.isPresent() && own.unfit().isEmpty()) {
       log.warn("This primary stands aside, as {}", sick.get());
       recoveredAt = millis() + CONVALESCENCE_MILLIS;
-      handOver(own);
+      serveOut(own);
+      // With a sick disk or link, that would only hold the successor up.
+      if (sick.equals(starved) && !server.drain()) {
+        log.info("No standby has all its log, so it will be rewound");
+      }
+      allegiance.resign(own.term);
     }
   }
 
   /** Serves until the guards' leases have run out, so that the next primary need not wait. */
-  private void handOver(Leadership own) {
+  private void serveOut(Leadership own) {
     allegiance.setReady(false);
     pause(own.grantedMillis());
-    allegiance.resign(own.term);
   }
 
   /** PostgreSQL would take minutes over it, and until then this copy could not be rewound. */
@@ -267,7 +282,7 @@ public final class Keeper {
 
   private Reply answer(Request request) {
     return switch (request.kind()) {
-      case ASK -> new Reply(true, allegiance.standing(), null, 0, remark(request));
+      case ASK -> new Reply(true, allegiance.standing(), null, shortfall(request), remark(request));
       case BEAT -> hear(request);
       case RELEASE -> reply(allegiance.release(request.term()));
       case VOTE -> !stopping && allegiance.vote(request.term()) ? vote() : reply(false);
@@ -277,6 +292,15 @@ public final class Keeper {
 
   private Request question() {
     return health.isStrained() ? canvasser.question().busy() : canvasser.question();
+  }
+
+  /** What this copy would lack as the primary, in percent. One machine's copies share its load. */
+  private int shortfall(Request question) {
+    Request.Beat asker = question.beat();
+    String here = shard.copies().get(shard.indexOf(node.name())).host();
+    return asker == null || shard.copies().get(asker.from()).host().equals(here)
+        ? starvation.percent()
+        : Shortage.ofHeir(starvation.percent(), host.busyPercent());
   }
 
   private String remark(Request question) {
@@ -369,7 +393,8 @@ public final class Keeper {
         Leadership own = leadership;
         boolean primary = own != null && own.lasts() && own.isPromoted();
         if (own != null) {
-          handOver(own);
+          serveOut(own);
+          allegiance.resign(own.term);
         }
         Optional<Farewell> left = replica.shutDown(primary) ? canvasser.leave() : Optional.empty();
         if (left.isPresent()) {

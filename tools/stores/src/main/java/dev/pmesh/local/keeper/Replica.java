@@ -303,10 +303,11 @@ final class Replica {
     Progress now = server.progress();
     server.requireCapacities(now);
     boolean streaming = now.timeline() == Collections.max(reign.timelines().keySet());
+    // A receiver counts only what it gets beyond the log that was already replayed.
     if (!allegiance.standing().whole()
         && streaming
         && ledger.history().isInLastEra(now.replayed())
-        && allegiance.isCaughtUp(reign.term(), now.received())) {
+        && allegiance.isCaughtUp(reign.term(), now.end())) {
       allegiance.trustDisk();
       allegiance.setReady(true);
       donor.releaseLog();

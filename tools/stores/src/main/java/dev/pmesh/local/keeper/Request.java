@@ -93,6 +93,14 @@ record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mand
     /** Otherwise, from a keeper that could take over now. */
     static final String WELL = "well";
 
+    /**
+     * In place of the quiet time, the answer to a question: the percentage of its machine that it
+     * would lack as the primary. Earlier releases say 0.
+     */
+    int shortfall() {
+      return (int) quietMillis;
+    }
+
     /** Tells the keeper that has asked what follows for itself. */
     void inform(Allegiance asker) {
       asker.learn(standing);

@@ -15,6 +15,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -57,10 +58,14 @@ final class Server {
   private static final String PROGRESS =
       """
       SELECT coalesce(pg_last_wal_receive_lsn() - '0/0', 0), pg_last_wal_replay_lsn() - '0/0',
-        EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-          AND wait_event = 'RecoveryRetrieveRetryInterval'),
         coalesce((SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0),
         CASE WHEN pg_is_in_recovery() THEN pg_is_wal_replay_paused() END""";
+
+  /** Whether the replay has found no more log. It costs by the number of sessions. */
+  private static final String LACKS_LOG =
+      """
+      SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+        AND wait_event = 'RecoveryRetrieveRetryInterval')""";
 
   /** A query on a standby can hold up its replay, and with it a promotion. */
   private static final String END_QUERIES =
@@ -90,10 +95,9 @@ final class Server {
    * How far a standby is.
    *
    * @param received 0 if it has not streamed since its start
-   * @param starved whether it has found no more log to replay
    * @param timeline the one that it is streaming, or 0
    */
-  record Progress(long received, long replayed, boolean starved, int timeline, boolean paused) {
+  record Progress(long received, long replayed, int timeline, boolean paused) {
     long end() {
       return Math.max(received, replayed);
     }
@@ -103,6 +107,9 @@ final class Server {
     this.node = node;
     this.roleFile = node.dir().resolve("conf/role.conf");
     this.awaited = "ANY 1 (\"" + String.join("\", \"", standbys) + "\")";
+    // Each flush costs all three servers wake-ups and packets, so many writers wait to share one.
+    Map.of("commit_delay", "1000", "commit_siblings", "8")
+        .forEach((name, value) -> node.set(name, node.settings().getOrDefault(name, value)));
     node.set("synchronous_standby_names", awaited)
         .set("wal_retrieve_retry_interval", RETRY_MILLIS + "ms")
         // A copy that is rewound or rebuilt needs the log from the last checkpoint on.
@@ -371,11 +378,11 @@ final class Server {
   }
 
   Progress progress() throws SQLException {
-    try (Statement statement = session().createStatement();
-        ResultSet row = statement.executeQuery(PROGRESS)) {
+    // Prepared, as it is asked forty times a second.
+    try (PreparedStatement statement = session().prepareStatement(PROGRESS);
+        ResultSet row = statement.executeQuery()) {
       row.next();
-      return new Progress(
-          row.getLong(1), row.getLong(2), row.getBoolean(3), row.getInt(4), row.getBoolean(5));
+      return new Progress(row.getLong(1), row.getLong(2), row.getInt(3), row.getBoolean(4));
     }
   }
 
@@ -385,15 +392,16 @@ final class Server {
     Wait wait = new Wait();
     for (int still = 0; still < 10; ) {
       wait.pause(RETRY_MILLIS);
+      boolean starved = query(LACKS_LOG).equals("t");
       Progress now = progress();
       if (now.paused) {
         paused = true;
         throw new SQLTimeoutException("its replay is paused");
       }
-      if (!now.starved) {
+      if (!starved) {
         requireStandby();
       }
-      still = now.replayed != last.replayed ? 0 : still + (now.starved ? 1 : 0);
+      still = now.replayed != last.replayed ? 0 : still + (starved ? 1 : 0);
       last = now;
     }
     return last;
@@ -408,6 +416,13 @@ final class Server {
 
   boolean isFollowed() throws SQLException {
     return query("SELECT EXISTS (SELECT FROM pg_stat_get_wal_senders())").equals("t");
+  }
+
+  /** See {@link Drain}. Afterwards the server is only fit to be killed. */
+  boolean drain() throws SQLException {
+    // On SIGTERM it turns new clients away, and waits for the keeper's own session.
+    Objects.requireNonNull(process).handle().destroy();
+    return new Drain(this::query).run();
   }
 
   void promote() throws SQLException {

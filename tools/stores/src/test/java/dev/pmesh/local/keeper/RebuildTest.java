@@ -3,8 +3,12 @@ package dev.pmesh.local.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** How an old primary becomes a standby. */
@@ -23,6 +27,64 @@ class RebuildTest extends Failovers {
         .content()
         .doesNotContain("Rewinding");
     eventually(() -> run(primary(nodes), HOLDS).equals("0"));
+  }
+
+  @Test
+  void aStarvedOneHandsOverUnderWritesAndNeedsNoRewind() throws Exception {
+    Node starved = primary(nodes);
+    run(starved, "CREATE TABLE load (n int)");
+    AtomicInteger acknowledged = new AtomicInteger();
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              try (Connection admin = starved.server().admin();
+                  Statement sql = admin.createStatement()) {
+                while (true) {
+                  sql.execute("INSERT INTO load VALUES (1)");
+                  acknowledged.incrementAndGet();
+                }
+              } catch (SQLException handedOver) {
+                // That ends the load.
+              }
+            });
+    // Its keeper stands for the machine, as it is what measures the time that is withheld.
+    String starving = "while kill -STOP $0; do sleep 0.15; kill -CONT $0; sleep 0.015; done";
+    Process host = new ProcessBuilder("sh", "-c", starving, "" + starved.keeper().pid()).start();
+    try {
+      eventually(writer::isDone);
+    } finally {
+      host.destroyForcibly().waitFor();
+      signal("CONT", starved);
+    }
+    write(without(starved));
+    awaitServing(nodes);
+
+    assertThat(Integer.parseInt(run(primary(nodes), "SELECT count(*) FROM load")))
+        .isBetween(acknowledged.get(), acknowledged.get() + 1);
+    assertThat(starved.keeper().launch().log())
+        .content()
+        .contains("its host withholds")
+        .doesNotContain("Rewinding", "Copying the data from " + primary(nodes).server().name());
+  }
+
+  /** Its receiver then reports only the start of the last file, as after some rewinds. */
+  @Test
+  void aStandbyThatHasAllTheLogAlreadyCatchesUpWithNoMore() throws Exception {
+    Node primary = primary(nodes);
+    Node standby = without(primary).get(0);
+    // Each would add to the log within a minute.
+    for (String writer : List.of("background writer", "autovacuum launcher")) {
+      String process = "SELECT pid FROM pg_stat_activity WHERE backend_type = '" + writer + "'";
+      signal("STOP", Long.parseLong(run(primary, process)));
+    }
+    run(primary, "CHECKPOINT");
+    write(nodes);
+    String end = run(primary, "SELECT pg_current_wal_flush_lsn()");
+    eventually(() -> run(standby, "SELECT pg_last_wal_replay_lsn() >= '" + end + "'").equals("t"));
+
+    standby.keeper().kill();
+    standby.keeper().start();
+    awaitServing(nodes);
   }
 
   @Test

@@ -31,6 +31,17 @@ class RulesTest {
   private final Allegiance standby = new Allegiance(1, 0, () -> now);
 
   @Test
+  void aShortageCountsOnlyIfItLastsAndLeavesNoTimeToSpare() {
+    Shortage shortage = new Shortage(0);
+    assertThat(shortage.lasts(60, 80, 10_000)).isFalse();
+    assertThat(shortage.lasts(30, 100, 20_000)).isFalse();
+    assertThat(shortage.lasts(60, 95, 23_000)).isFalse();
+    assertThat(shortage.lasts(60, 95, 24_000)).isTrue();
+    assertThat(shortage.lasts(80, 80, 25_000)).isTrue();
+    assertThat(shortage.lasts(0, 100, 26_000)).isFalse();
+  }
+
+  @Test
   void twoMayChooseOnlyIfBothAreWholeAndNeitherNeedsTheThird() {
     assertThat(Election.isQuorum(List.of(vote(1, true, NOBODY), vote(2, true, NOBODY)))).isTrue();
     assertThat(Election.isQuorum(List.of(vote(1, true, NOBODY), vote(2, false, NOBODY)))).isFalse();
