@@ -15,8 +15,6 @@ import io.vertx.sqlclient.RowSet;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardedCall<T> {
   private static final int MAX_TRIPS = 8;
-
-  /**
-   * A write's deadline, and a wait for a lock, which may only be that of a table's end. A slow
-   * server causes both, and would be slower still if each sent a write to the pool.
-   */
-  private static final Collection<String> LATENESS = Arrays.asList("PM002", "55P03");
 
   private final GuardedSender sender;
   private final Statement<T> statement;
@@ -75,6 +67,8 @@ final class GuardedCall<T> {
 
   private void pipeOrPool() {
     if (!tryPipe()) {
+      // No server has turned it down, so the guard may only lack something.
+      tried = null;
       toPool();
     }
   }
@@ -171,7 +165,7 @@ final class GuardedCall<T> {
     } else if (failure instanceof Request.Outdated) {
       trips--;
       pipeOrPool();
-    } else if (Pipe.isEnding(cause) || (!isLookup && trips <= 2 && LATENESS.contains(cause))) {
+    } else if (Pipe.isEnding(cause) || isOnlySlow(cause)) {
       pipeOrPool();
     } else {
       stale = Database.STALE.equals(cause) ? tried : null;
@@ -180,6 +174,14 @@ final class GuardedCall<T> {
       tried = unleased ? null : tried;
       toPool();
     }
+  }
+
+  /**
+   * A write's deadline, or a wait for a lock that may only be the one on a table's end. A slow
+   * server causes both, and would be slower still if each sent a write to the pool.
+   */
+  private boolean isOnlySlow(@Nullable String state) {
+    return !isLookup && ("PM002".equals(state) || ("55P03".equals(state) && trips <= 2));
   }
 
   private boolean isLate() {
