@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** Grants leases to the enforcers of this process, when the test lets it. */
@@ -176,6 +177,15 @@ final class ScriptedControl implements AutoCloseable {
     @Override
     public void choose(List<Choice> choices) {
       ScriptedControl.this.choose(choices).join();
+    }
+
+    @Override
+    public CompletionStage<Void> chooseAsync(List<Choice> choices) {
+      try {
+        return ScriptedControl.this.choose(choices).thenAccept(any -> {});
+      } catch (IllegalArgumentException e) {
+        return CompletableFuture.failedFuture(e);
+      }
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 
 /**
  * Members' choices, as a service sees and changes them. A member is given by her id: a number, a
@@ -39,6 +40,23 @@ public final class Consents {
   /** Makes many choices in their order, with one wait. */
   public void change(List<Choice> choices) {
     link.choose(choices);
+  }
+
+  public CompletionStage<Void> withdrawAsync(Object member, String purpose) {
+    return changeAsync(List.of(Choice.withdraw(member.toString(), purpose)));
+  }
+
+  public CompletionStage<Void> grantAsync(Object member, String purpose) {
+    return changeAsync(List.of(Choice.grant(member.toString(), purpose)));
+  }
+
+  /**
+   * As {@link #change}, but it returns at once, and the stage ends as that would. All such changes
+   * share a few threads, however long a fence takes. One that begins before another has ended has
+   * no order with it, and a refusal in either then wins.
+   */
+  public CompletionStage<Void> changeAsync(List<Choice> choices) {
+    return link.chooseAsync(choices);
   }
 
   /**

@@ -1,19 +1,13 @@
 package dev.pmesh.policy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pmesh.policy.Choice.Action;
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.BufferUnderflowException;
+import dev.pmesh.policy.Trail.Touched;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,12 +23,10 @@ import java.util.stream.Stream;
  * policy, so a choice outlasts a change of its purpose's default.
  */
 public final class Choices {
-  public static final Choices NONE = new Choices(Map.of());
+  public static final Choices NONE = new Choices(Map.of(), new Trail());
 
-  private static final int FORMAT = 1;
-
-  /** Once a padded id has refused, which a reader of the first format would overlook. */
-  private static final int FORMAT_WITH_PADDING = 2;
+  /** Up to so many keys, a copy of them all costs little, and is in the shorter form. */
+  private static final int FEW_KEYS = 1 << 20;
 
   private static final String GRANTED = "+";
   private static final String WITHDRAWN = "-";
@@ -65,8 +57,23 @@ public final class Choices {
 
   private final Map<String, MemberSet> sets;
 
-  private Choices(Map<String, MemberSet> sets) {
+  private final Trail trail;
+
+  private Choices(Map<String, MemberSet> sets, Trail trail) {
     this.sets = sets;
+    this.trail = trail;
+  }
+
+  /** Stands for some choices, and keeps none of their memory. */
+  public static final class Mark {
+    Mark() {}
+  }
+
+  /** The keys that a set gains, and those that it loses. */
+  private record Edit(long[] added, long[] removed) {
+    static Edit of(long[] keys, boolean adds) {
+      return adds ? new Edit(keys, MemberSet.NO_KEYS) : new Edit(MemberSet.NO_KEYS, keys);
+    }
   }
 
   /** The withdrawals from a purpose that has left {@code consent}, and those that were lifted. */
@@ -268,9 +275,71 @@ public final class Choices {
         in.apply(PADDED).put(number, true);
       }
     }
+    Map<String, Edit> edits = new HashMap<>();
+    changes.forEach(
+        (name, keys) ->
+            edits.put(name, new Edit(MemberSet.wanted(keys, true), MemberSet.wanted(keys, false))));
+    return after(edits);
+  }
+
+  /** After the same grant or withdrawal of many members, whose keys are all {@link #isPlain}. */
+  public Choices withAll(Action action, String purpose, long[] members) {
+    if (members.length == 0) {
+      return this;
+    }
+    boolean grant = action == Action.GRANT;
+    Map<String, Edit> edits = new HashMap<>();
+    edits.put(GRANTED + purpose, Edit.of(members, grant));
+    edits.put(WITHDRAWN + purpose, Edit.of(members, !grant));
+    if (grant) {
+      for (String other : relatives(purpose, sets.keySet())) {
+        long[] lifting = set(WITHDRAWN + other).among(members, true);
+        edits.put(lifted(other) + purpose, Edit.of(lifting, true));
+      }
+    } else {
+      sets.keySet().stream()
+          .filter(name -> name.startsWith(lifted(purpose)))
+          .forEach(name -> edits.put(name, Edit.of(members, false)));
+    }
+    return after(edits);
+  }
+
+  /** Whether a key is not padded, and was never erased. */
+  public boolean isPlain(long member) {
+    return Members.unpadded(member) == member && !set(ONCE_ERASED).contains(member);
+  }
+
+  /** Whether a choice was ever made under a key, other than grants that were taken back. */
+  boolean mentions(long member) {
+    for (Map.Entry<String, MemberSet> set : sets.entrySet()) {
+      if (set.getValue().contains(member) && holdsKeys(set.getKey())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  LongStream mentioned() {
+    return sets.keySet().stream().filter(Choices::holdsKeys).flatMapToLong(n -> set(n).keys());
+  }
+
+  private static boolean holdsKeys(String name) {
+    return name.startsWith(GRANTED) || name.startsWith(WITHDRAWN) || name.equals(ONCE_ERASED);
+  }
+
+  private Choices after(Map<String, Edit> edits) {
     Map<String, MemberSet> next = new TreeMap<>(sets);
-    changes.forEach((name, keys) -> next.put(name, set(name).with(keys)));
-    return new Choices(next);
+    Map<String, Touched> touched = new HashMap<>();
+    edits.forEach(
+        (name, edit) -> {
+          long[] added = set(name).among(edit.added, false);
+          long[] removed = set(name).among(edit.removed, true);
+          if (added.length + removed.length > 0 || !sets.containsKey(name)) {
+            next.put(name, set(name).with(added, removed));
+            touched.put(name, Touched.of(added, removed, new BitSet()));
+          }
+        });
+    return touched.isEmpty() ? this : new Choices(next, trail.then(touched));
   }
 
   /** Keeps which id is erased. While an erasure with no check stands, it is any with that key. */
@@ -291,10 +360,11 @@ public final class Choices {
 
   /** The same without these members' grants. What those have lifted stays lifted. */
   public Choices withoutGrants(Set<Long> members) {
-    Map<Long, Boolean> gone = members.stream().collect(Collectors.toMap(key -> key, key -> false));
-    Map<String, MemberSet> next = new TreeMap<>(sets);
-    next.replaceAll((name, set) -> name.startsWith(GRANTED) ? set.with(gone) : set);
-    return new Choices(next);
+    Edit gone = Edit.of(members.stream().mapToLong(Long::longValue).toArray(), false);
+    return after(
+        sets.keySet().stream()
+            .filter(name -> name.startsWith(GRANTED))
+            .collect(Collectors.toMap(name -> name, name -> gone)));
   }
 
   /** Keeps which was the later of a grant and a withdrawal from a relative of its purpose. */
@@ -321,22 +391,43 @@ public final class Choices {
    * for any choices in between.
    */
   public byte[] deltaFrom(Choices older) {
-    Set<String> names = new TreeSet<>(sets.keySet());
-    names.addAll(older.sets.keySet());
-    var bytes = new ByteArrayOutputStream();
-    try (var out = new DataOutputStream(bytes)) {
-      out.writeByte(sets.containsKey(PADDED) ? FORMAT_WITH_PADDING : FORMAT);
-      out.writeInt(names.size());
-      for (String name : names) {
-        byte[] text = name.getBytes(UTF_8);
-        out.writeInt(text.length);
-        out.write(text);
-        set(name).writeChanges(older.set(name), out);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    return ChoicesCodec.write(sets, leavesSince(older), format(false)).toByteArray();
+  }
+
+  public Mark mark() {
+    return trail.end;
+  }
+
+  /**
+   * The bytes that lead here from the marked choices, and from any in between. Empty if those are
+   * too old. The buffers may share these choices' memory, so do not write to them.
+   *
+   * @param keyed whether the reader knows format 3, in which a change takes only its key's bytes
+   */
+  public Optional<List<ByteBuffer>> since(Mark older, boolean keyed) {
+    return trail.since(older).map(all -> ChoicesCodec.write(sets, all, format(keyed)).buffers());
+  }
+
+  /** The same from {@link #NONE}. With format 3 it makes no copy of large sets. */
+  public List<ByteBuffer> encode(boolean keyed) {
+    boolean large = sets.values().stream().mapToLong(set -> set.size).sum() > FEW_KEYS;
+    return ChoicesCodec.write(sets, leavesSince(NONE), format(keyed && large)).buffers();
+  }
+
+  private Map<String, Touched> leavesSince(Choices older) {
+    Map<String, Touched> leaves = new TreeMap<>();
+    for (String name : Stream.of(sets, older.sets).flatMap(it -> it.keySet().stream()).toList()) {
+      leaves.computeIfAbsent(
+          name, first -> new Touched(MemberSet.NO_KEYS, set(name).touchedSince(older.set(name))));
     }
-    return bytes.toByteArray();
+    return leaves;
+  }
+
+  private int format(boolean keyed) {
+    if (keyed) {
+      return ChoicesCodec.FORMAT_WITH_KEYS;
+    }
+    return sets.containsKey(PADDED) ? ChoicesCodec.FORMAT_WITH_PADDING : ChoicesCodec.FORMAT;
   }
 
   /**
@@ -345,24 +436,18 @@ public final class Choices {
    * @throws PolicyException if it is cut short or of an unknown format
    */
   public Choices applyDelta(ByteBuffer delta) {
-    if (!delta.hasRemaining()) {
+    return applyDelta(List.of(delta));
+  }
+
+  /** The same, for a delta in pieces. */
+  public Choices applyDelta(List<ByteBuffer> delta) {
+    ByteSource in = new ByteSource(delta);
+    if (in.remaining() == 0) {
       return this;
     }
-    int format = delta.get();
-    if (format != FORMAT && format != FORMAT_WITH_PADDING) {
-      throw new PolicyException(0, "the members' choices have an unknown format");
-    }
     Map<String, MemberSet> next = new TreeMap<>(sets);
-    try {
-      for (int left = delta.getInt(); left > 0; left--) {
-        byte[] text = new byte[Objects.checkIndex(delta.getInt(), delta.remaining())];
-        delta.get(text);
-        String name = new String(text, UTF_8);
-        next.put(name, set(name).readChanges(delta));
-      }
-    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
-      throw new PolicyException(0, "the members' choices are malformed: " + e);
-    }
-    return new Choices(next);
+    Map<String, Touched> touched = new HashMap<>();
+    ChoicesCodec.read(in, next, touched);
+    return new Choices(next, trail.then(touched));
   }
 }

@@ -1,11 +1,8 @@
 package dev.pmesh.policy;
 
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,35 +13,95 @@ import java.util.Map;
  * needs it.
  */
 public final class Claims {
-  public static final Claims NONE = new Claims(MemberSet.EMPTY, MemberSet.EMPTY, MemberSet.EMPTY);
+  public static final Claims NONE =
+      new Claims(
+          MemberSet.EMPTY, MemberSet.EMPTY, MemberSet.EMPTY, MemberSet.EMPTY, MemberSet.EMPTY);
 
   private final MemberSet checks;
   private final MemberSet keys;
   private final MemberSet shared;
 
-  private Claims(MemberSet checks, MemberSet keys, MemberSet shared) {
+  /**
+   * 48 bits of each imported id's check, in the leaf of its key. Those keys are not kept here: they
+   * are all that have chosen, but for the unchecked.
+   */
+  private final MemberSet imported;
+
+  /** From the first import on, the keys that first chose with no check. */
+  private final MemberSet unchecked;
+
+  private Claims(
+      MemberSet checks, MemberSet keys, MemberSet shared, MemberSet imported, MemberSet unchecked) {
     this.checks = checks;
     this.keys = keys;
     this.shared = shared;
+    this.imported = imported;
+    this.unchecked = unchecked;
   }
 
-  /** After these choices. Their order does not matter. */
+  /** After these choices, for claims that have no {@linkplain #hasImports imports}. */
   public Claims with(List<Choice> choices) {
+    return with(choices, Choices.NONE);
+  }
+
+  /** After these choices, which follow those that stand. Their order does not matter. */
+  public Claims with(List<Choice> choices, Choices standing) {
     Map<Long, Boolean> newChecks = new HashMap<>();
     Map<Long, Boolean> newKeys = new HashMap<>();
     Map<Long, Boolean> newlyShared = new HashMap<>();
+    Map<Long, Boolean> newlyUnchecked = new HashMap<>();
     for (Choice choice : choices) {
+      long member = choice.member();
       long check = choice.check();
-      if (check != 0
-          && !checks.contains(check)
+      if (check == 0) {
+        if (member < 0 && imported.size > 0 && !standing.mentions(member)) {
+          newlyUnchecked.put(member, true);
+        }
+      } else if (!knows(member, check)
           && newChecks.put(check, true) == null
-          && (keys.contains(choice.member()) || newKeys.put(choice.member(), true) != null)) {
-        newlyShared.put(choice.member(), true);
+          && (isClaimed(member, standing) || newKeys.put(member, true) != null)) {
+        newlyShared.put(member, true);
       }
     }
-    return newChecks.isEmpty()
+    return newChecks.isEmpty() && newlyUnchecked.isEmpty()
         ? this
-        : new Claims(checks.with(newChecks), keys.with(newKeys), shared.with(newlyShared));
+        : new Claims(
+            checks.with(newChecks),
+            keys.with(newKeys),
+            shared.with(newlyShared),
+            imported,
+            unchecked.with(newlyUnchecked));
+  }
+
+  private boolean isClaimed(long member, Choices standing) {
+    return keys.contains(member)
+        || (imported.size > 0 && standing.mentions(member) && !unchecked.contains(member));
+  }
+
+  /** Whether this very id has chosen. */
+  public boolean knows(long member, long check) {
+    return checks.contains(check) || imported.contains(MemberSet.beside(member, check));
+  }
+
+  /** Whether no id has chosen under a key. */
+  public boolean isVacant(long member, Choices standing) {
+    return !keys.contains(member) && !shared.contains(member) && !standing.mentions(member);
+  }
+
+  /** With ids under different {@linkplain #isVacant vacant} keys, whose choices will all stand. */
+  public Claims withImported(long[] members, long[] theirChecks, Choices standing) {
+    if (members.length == 0) {
+      return this;
+    }
+    long[] placed = new long[members.length];
+    Arrays.setAll(placed, i -> MemberSet.beside(members[i], theirChecks[i]));
+    MemberSet without =
+        imported.size > 0
+            ? unchecked
+            : unchecked.with(
+                standing.mentioned().filter(key -> key < 0 && !keys.contains(key)).toArray(),
+                MemberSet.NO_KEYS);
+    return new Claims(checks, keys, shared, imported.with(placed, MemberSet.NO_KEYS), without);
   }
 
   /** Whether two ids have chosen under a key. */
@@ -52,17 +109,21 @@ public final class Claims {
     return shared.contains(member);
   }
 
-  /** No bytes for {@link #NONE}. */
-  public byte[] encode() {
-    var bytes = new ByteArrayOutputStream();
-    try (var out = new DataOutputStream(bytes)) {
-      for (MemberSet set : this == NONE ? List.<MemberSet>of() : List.of(checks, keys, shared)) {
-        set.writeChanges(MemberSet.EMPTY, out);
+  /** Whether only the long form can hold it. */
+  public boolean hasImports() {
+    return imported.size > 0;
+  }
+
+  /** No bytes for {@link #NONE}. The long form shares this one's memory, so do not write to it. */
+  public List<ByteBuffer> encode(boolean longForm) {
+    ByteSink out = new ByteSink();
+    if (this != NONE) {
+      for (MemberSet set :
+          List.of(checks, keys, shared, imported, unchecked).subList(0, longForm ? 5 : 3)) {
+        set.writeLeaves(set.touchedSince(MemberSet.EMPTY), longForm, out);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
+    return out.buffers();
   }
 
   /**
@@ -70,12 +131,18 @@ public final class Claims {
    *
    * @throws PolicyException if it is cut short
    */
-  public static Claims decode(ByteBuffer bytes) {
+  public static Claims decode(List<ByteBuffer> bytes, boolean longForm) {
     MemberSet none = MemberSet.EMPTY;
+    ByteSource in = new ByteSource(bytes);
     try {
-      return bytes.hasRemaining()
-          ? new Claims(none.readChanges(bytes), none.readChanges(bytes), none.readChanges(bytes))
-          : NONE;
+      return in.remaining() == 0
+          ? NONE
+          : new Claims(
+              none.readLeaves(longForm, in),
+              none.readLeaves(longForm, in),
+              none.readLeaves(longForm, in),
+              longForm ? none.readLeaves(true, in) : none,
+              longForm ? none.readLeaves(true, in) : none);
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new PolicyException(0, "the checks of members' ids are malformed: " + e);
     }

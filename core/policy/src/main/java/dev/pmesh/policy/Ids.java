@@ -2,6 +2,7 @@ package dev.pmesh.policy;
 
 import java.text.Normalizer;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -48,19 +49,24 @@ public enum Ids {
   }
 
   public Choice grant(String member, String purpose) {
-    return clear(member, Members.checkedKey(member), Choice.Action.GRANT, purpose);
+    return clear(member, Members::checkedKey, Choice.Action.GRANT, purpose);
   }
 
   public Choice withdraw(String member, String purpose) {
-    return clear(member, Members.refusalKey(member), Choice.Action.WITHDRAW, purpose);
+    return clear(member, Members::refusalKey, Choice.Action.WITHDRAW, purpose);
   }
 
   public Choice erase(String member) {
     String form = Members.isId(member) ? "" : Members.form(member);
-    return clear(member, Members.refusalKey(member), Choice.Action.ERASE, form);
+    return clear(member, Members::refusalKey, Choice.Action.ERASE, form);
   }
 
-  private Choice clear(String id, long key, Choice.Action action, String purpose) {
+  private Choice clear(
+      String id, ToLongFunction<String> keys, Choice.Action action, String purpose) {
+    if (Members.isFullUuid(id)) {
+      return Members.ofFullUuid(id, action, purpose);
+    }
+    long key = keys.applyAsLong(id);
     if (!Members.isNumber(id) && !isClear(id)) {
       throw new IllegalArgumentException(
           "the id "

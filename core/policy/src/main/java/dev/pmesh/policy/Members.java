@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -18,12 +19,13 @@ import java.util.regex.Pattern;
  * top bit set.
  */
 public final class Members {
+  /** How many {@linkplain #part parts} there are. */
+  public static final int PARTS = MemberSet.FAN;
+
   private static final int MAX_LENGTH = 1024;
   private static final String LARGEST = String.valueOf(Long.MAX_VALUE);
   private static final int UUID_DIGITS = 32;
   private static final int UUID_LENGTH = 36;
-  private static final Pattern UUID =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\p{XDigit}{32}");
   private static final Pattern INTEGER = Pattern.compile("([-+]?\\d{1,31})(\\.0{1,31})?");
   private static final Pattern ANY_WIDTH = Pattern.compile("([-+]?)0*(\\d{1,19})(?:\\.0+)?");
   private static final Pattern DIGITS = Pattern.compile("[1-9]\\d*|0\\b");
@@ -48,6 +50,9 @@ public final class Members {
   public static long key(String id) {
     if (isNumber(id)) {
       return Long.parseLong(id);
+    }
+    if (isFullUuid(id)) {
+      return hash(id.toLowerCase(Locale.ROOT));
     }
     Matcher parts = PADDED.matcher(id);
     if (parts.matches() && INTEGER.matcher(id).matches()) {
@@ -115,7 +120,35 @@ public final class Members {
   }
 
   static boolean isUuid(String id) {
-    return (id.length() == UUID_LENGTH || id.length() == UUID_DIGITS) && UUID.matcher(id).matches();
+    boolean hyphens = id.length() == UUID_LENGTH;
+    if (!hyphens && id.length() != UUID_DIGITS) {
+      return false;
+    }
+    for (int i = 0; i < id.length(); i++) {
+      char next = id.charAt(i);
+      boolean between = hyphens && i >= 8 && i <= 23 && i % 5 == 3;
+      if (between ? next != '-' : !HexFormat.isHexDigit(next)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it is a UUID with its hyphens, which no number can be taken for. */
+  static boolean isFullUuid(String id) {
+    return id.length() == UUID_LENGTH && isUuid(id);
+  }
+
+  /** A choice under such an id, for one hash. */
+  static Choice ofFullUuid(String id, Choice.Action action, String purpose) {
+    ByteBuffer hash = sha256(id.toLowerCase(Locale.ROOT).getBytes(UTF_8));
+    long key = hash.getLong() | Long.MIN_VALUE;
+    return new Choice(key, action, purpose, (hash.getLong() ^ key) | 1);
+  }
+
+  /** Which of 256 parts of all members has a key. A change of one part copies no other. */
+  public static int part(long key) {
+    return MemberSet.place(key) / MemberSet.FAN;
   }
 
   /**

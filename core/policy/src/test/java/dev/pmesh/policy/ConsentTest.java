@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.policy.internal.review.Approvals;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -314,6 +315,80 @@ class ConsentTest {
                   .count())
           .isEqualTo(model.values().stream().filter(Choice.Action.GRANT::equals).count());
     }
+  }
+
+  /** A root, a warden that skips editions, and an enforcer that another warden took further. */
+  @Test
+  void keysPassedOnLeadFromAnyStepInBetweenToTheSameChoices() {
+    var random = new Random(3);
+    long[] keys = LongStream.concat(LongStream.range(0, 60), random.longs(60)).toArray();
+    List<Choices> steps = new ArrayList<>(List.of(Choices.NONE));
+    Choices warden = Choices.NONE;
+    int wardenAt = 0;
+    for (int step = 1; step <= 300; step++) {
+      var action = random.nextBoolean() ? Choice.Action.GRANT : Choice.Action.WITHDRAW;
+      long[] some = random.ints(20, 0, keys.length).mapToLong(i -> keys[i]).toArray();
+      if (step % 50 == 0) {
+        some = LongStream.concat(Arrays.stream(some), LongStream.range(30, 25_000)).toArray();
+      }
+      String purpose = random.nextBoolean() ? "ads" : "ads.video";
+      Choices last = steps.get(step - 1);
+      Choices now = last.withAll(action, purpose, some);
+      Choices singly =
+          last.with(Arrays.stream(some).mapToObj(key -> new Choice(key, action, purpose)).toList());
+      assertThat(digests(now)).isEqualTo(digests(singly));
+      steps.add(now);
+      if (random.nextInt(3) == 0) {
+        Choices.Mark before = warden.mark();
+        warden = warden.applyDelta(now.since(steps.get(wardenAt).mark(), step > 99).orElseThrow());
+        Choices held = steps.get(random.nextInt(wardenAt, step));
+        assertThat(digests(held.applyDelta(warden.since(before, step > 90).orElseThrow())))
+            .isEqualTo(digests(now));
+        wardenAt = step;
+      }
+    }
+  }
+
+  private static List<Long> digests(Choices choices) {
+    return List.of(
+        choices.roll("ads", false, List.of("ads")).digest(),
+        choices.roll("ads.video", false, List.of("ads.video")).digest());
+  }
+
+  @Test
+  void aChangeTakesItsKeysBytesHoweverManyHaveChosen() {
+    long[] many = new Random(4).longs(1_100_000, Long.MIN_VALUE, Long.MIN_VALUE / 2).toArray();
+    Choices before = Choices.NONE.withAll(Choice.Action.WITHDRAW, "ads", many);
+    Choices after = before.with(List.of(Choice.withdraw("ann", "ads")));
+    List<ByteBuffer> delta = after.since(before.mark(), true).orElseThrow();
+    assertThat(delta.stream().mapToInt(ByteBuffer::remaining).sum()).isLessThan(32);
+
+    List<ByteBuffer> whole = before.encode(true);
+    assertThat(whole.get(0).get(0)).isEqualTo((byte) 3);
+    Choices copy = Choices.NONE.applyDelta(whole).applyDelta(delta);
+    assertThat(digests(copy)).isEqualTo(digests(after));
+    assertThat(copy.of(Members.key("ann"), "ads")).contains(Choice.Action.WITHDRAW);
+    assertThat(copy.since(before.mark(), true)).as("it came another way").isEmpty();
+    assertThatThrownBy(() -> Choices.NONE.applyDelta(whole.subList(0, 1)))
+        .hasMessageContaining("malformed");
+  }
+
+  @Test
+  void choicesOfTheThirdFormatStillOpen() {
+    // The set -ads: a leaf with 5 and 6, then the key 2000 added, and 6 removed.
+    String sample =
+        "03 00000001 00000004 2d616473 01000000 03000000 0000000000000000 0500000000000000"
+            + " 0600000000000000 00000000 01 d00f 01 06";
+    Choices stored =
+        Choices.NONE.applyDelta(ByteBuffer.wrap(HexFormat.of().parseHex(sample.replace(" ", ""))));
+    assertThat(stored.roll("ads", false, List.of("ads")).withdrawn().keys())
+        .containsExactly(5L, 2_000L);
+  }
+
+  @Test
+  void aUuidHasTheSameKeyAndCheckWithAndWithoutHyphens() {
+    assertThat(Choice.withdraw("0A1B2C3D-0000-4000-8000-00000000FFFF", "ads"))
+        .isEqualTo(Choice.withdraw("0a1b2c3d00004000800000000000ffff", "ads"));
   }
 
   @Test

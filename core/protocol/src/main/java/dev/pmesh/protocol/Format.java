@@ -18,7 +18,7 @@ import java.util.Optional;
 public enum Format {
   LABEL("label", 1, 1, SERVICE),
   POLICY("policy", 1, 1, SERVICE),
-  CHOICES("choices", 2, 2, SERVICE),
+  CHOICES("choices", 2, 3, SERVICE),
   LEASES("leases", 1, 2, SERVICE),
   KAFKA_HEADER("kafka-header", 3, 3, SERVICE),
   SQL_SCHEMA("sql-schema", 6, 7, SERVICE),

@@ -1,6 +1,5 @@
 package dev.pmesh.audit;
 
-import com.google.common.collect.Lists;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.Member;
@@ -54,18 +53,24 @@ public final class RootAuditWriter implements AutoCloseable {
   public synchronized AuditId record(List<Cell> cells, List<AuditEvent> events) throws IOException {
     AuditId first = new AuditId(incarnation, sequence);
     List<AppendRequest> requests = new ArrayList<>();
-    for (List<AuditEvent> some : Lists.partition(events, EVENTS_A_BATCH)) {
+    for (int next = 0; next < events.size(); ) {
       EventEncoder encoder = new EventEncoder();
-      some.forEach(encoder::add);
+      int count = 0;
+      while (next < events.size()
+          && count < EVENTS_A_BATCH
+          && encoder.bytes() < BatchLimits.MAX_BYTES) {
+        encoder.add(events.get(next++));
+        count++;
+      }
       Batch.Builder batch =
           Batch.newBuilder()
               .setIncarnation(incarnation)
               .setFirstSequence(sequence)
-              .setCount(some.size())
+              .setCount(count)
               .setTimeMillis(System.currentTimeMillis())
               .setEvents(encoder.finish());
       requests.add(AppendRequest.newBuilder().setSecret(secret).setBatch(batch).build());
-      sequence += some.size();
+      sequence += count;
     }
     for (Cell cell : cells.stream().sorted(Comparator.comparing(this::hasFailed)).toList()) {
       if (storesTwice(cell, requests)) {

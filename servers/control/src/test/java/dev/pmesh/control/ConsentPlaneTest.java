@@ -144,7 +144,7 @@ class ConsentPlaneTest extends FenceFaults {
     assertThat(plane.admin.consent().commit(WITHDRAW)).isGreaterThan(1);
   }
 
-  private static void restore(Plane plane, Path backup) throws IOException {
+  static void restore(Plane plane, Path backup) throws IOException {
     for (String root : plane.roots) {
       plane.node(root).kill();
       Plane.wipe(plane.folder(root).resolve("root"));

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -176,17 +177,44 @@ public final class WardenLink implements ControlLink {
 
   @Override
   public void choose(List<Choice> choices) {
-    Lease held = lease;
-    Outset outset = Outset.holding(held.position, held.deadlineNanos - HolderClock.nanos() > 0);
+    Outset outset = outset();
     try {
       // A choice goes on when the request that brought it is cancelled.
       Context.ROOT.run(() -> consent.apply(choices, outset));
     } catch (StatusRuntimeException e) {
-      String why = String.valueOf(e.getStatus().getDescription());
-      throw e.getStatus().getCode() == Status.Code.INVALID_ARGUMENT
-          ? new IllegalArgumentException(why, e)
-          : new RefusedException(RefusedException.Reason.NO_CONTROL, why);
+      throw refusal(e);
     }
+  }
+
+  @Override
+  public CompletionStage<Void> chooseAsync(List<Choice> choices) {
+    Outset outset = outset();
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Context.ROOT.run(
+        () -> {
+          var unused =
+              consent
+                  .applyAsync(choices, outset)
+                  .handle(
+                      (none, failure) ->
+                          failure == null
+                              ? done.complete(null)
+                              : done.completeExceptionally(refusal(failure)));
+        });
+    return done;
+  }
+
+  private Outset outset() {
+    Lease held = lease;
+    return Outset.holding(held.position, held.deadlineNanos - HolderClock.nanos() > 0);
+  }
+
+  private static RuntimeException refusal(Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    String why = Objects.requireNonNullElse(status.getDescription(), failure.toString());
+    return status.getCode() == Status.Code.INVALID_ARGUMENT
+        ? new IllegalArgumentException(why, failure)
+        : new RefusedException(RefusedException.Reason.NO_CONTROL, why);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.Cell;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 
 /** An enforcer's connection to the control plane. */
 public interface ControlLink extends AutoCloseable {
@@ -33,6 +34,11 @@ public interface ControlLink extends AutoCloseable {
 
   /** Commits members' choices, and blocks until they are fenced. */
   default void choose(List<Choice> choices) {
+    throw new UnsupportedOperationException("this link cannot change consent");
+  }
+
+  /** The same without blocking. The stage fails with what {@link #choose} would throw. */
+  default CompletionStage<Void> chooseAsync(List<Choice> choices) {
     throw new UnsupportedOperationException("this link cannot change consent");
   }
 

@@ -17,6 +17,7 @@ import dev.pmesh.protocol.internal.link.Founders;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
 import dev.pmesh.protocol.internal.link.Revoked;
+import dev.pmesh.protocol.internal.link.TextEdits;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.AdminGrpc;
 import dev.pmesh.protocol.wire.ApproveReply;
@@ -42,6 +43,7 @@ import dev.pmesh.protocol.wire.RevokeRequest;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.TextEdit;
 import dev.pmesh.protocol.wire.UpgradeProgress;
 import dev.pmesh.protocol.wire.UpgradeRequest;
 import dev.pmesh.protocol.wire.VersionInfo;
@@ -51,6 +53,8 @@ import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -88,6 +92,11 @@ public final class AdminClient implements AutoCloseable {
   private final Duration patience;
   private final Duration forFences;
   private volatile List<String> rootAddresses;
+
+  /** The last text that this client committed. The next is sent as an edit of it. */
+  private volatile @Nullable Committed lastText;
+
+  private record Committed(long version, ByteBuffer text) {}
 
   /** A client that waits a minute for the control plane, and two for a fence. */
   public AdminClient(Credentials credentials, List<String> addresses) {
@@ -188,15 +197,54 @@ public final class AdminClient implements AutoCloseable {
    * request with an id of its own must say which version it replaces.
    */
   public CommitReply commit(CommitRequest request) {
-    CommitRequest once =
-        request.getId() != 0
-            ? request
-            : request.toBuilder()
-                .setId(RandomIds.draw())
-                .setReplaces(request.hasReplaces() ? request.getReplaces() : version())
-                .build();
+    Committed last = lastText;
+    byte[] text = request.getChange().getYaml().getBytes(StandardCharsets.UTF_8);
+    TextEdit edit = last == null ? null : TextEdits.between(last.text.array(), text).orElse(null);
+    CommitReply reply = null;
+    if (last != null && edit != null && request.getId() == 0 && !request.hasReplaces()) {
+      try {
+        // Most likely nobody has committed since, and asking takes a round trip and a read.
+        reply = send(once(request, last.version), edit);
+      } catch (StatusRuntimeException e) {
+        if (e.getStatus().getCode() != Status.Code.ABORTED || version() == last.version) {
+          throw e;
+        }
+      }
+    }
+    if (reply == null) {
+      CommitRequest once =
+          request.getId() != 0
+              ? request
+              : once(request, request.hasReplaces() ? request.getReplaces() : version());
+      reply = send(once, last != null && last.version == once.getReplaces() ? edit : null);
+    }
+    lastText = new Committed(reply.getVersion(), ByteBuffer.wrap(text));
+    return reply;
+  }
+
+  private static CommitRequest once(CommitRequest request, long replaces) {
+    return request.toBuilder().setId(RandomIds.draw()).setReplaces(replaces).build();
+  }
+
+  private CommitReply send(CommitRequest request, @Nullable TextEdit edit) {
     return everLonger(
-        QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
+        QUICK.plusMillis(request.getChange().getYaml().length() / 200),
+        admin -> {
+          if (edit != null) {
+            try {
+              return admin.commit(
+                  request.toBuilder()
+                      .setChange(Change.newBuilder().setRollbackTo(-1))
+                      .setEdit(edit)
+                      .build());
+            } catch (StatusRuntimeException e) {
+              if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
+                throw e;
+              }
+            }
+          }
+          return admin.commit(request);
+        });
   }
 
   /**

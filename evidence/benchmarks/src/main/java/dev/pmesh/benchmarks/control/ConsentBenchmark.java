@@ -8,7 +8,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.admin.ChoiceImport;
 import dev.pmesh.protocol.admin.ConsentClient;
+import dev.pmesh.protocol.admin.Outset;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,10 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,6 +50,9 @@ public final class ConsentBenchmark implements Callable<Integer> {
       description = "Withdrawals that are there before the enforcers start.")
   private int imported = 600_000;
 
+  @Option(names = "--uuids", description = "Members have these, and not integers.")
+  private boolean uuids;
+
   @Option(names = "--rate", description = "Withdrawals a second.")
   private int rate = 1_000;
 
@@ -56,7 +60,6 @@ public final class ConsentBenchmark implements Callable<Integer> {
   private int seconds = 20;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Executor callers = Executors.newCachedThreadPool();
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new ConsentBenchmark()).execute(args));
@@ -71,9 +74,20 @@ public final class ConsentBenchmark implements Callable<Integer> {
       long version = fleet.applyFirst(POLICY);
       ConsentClient consent = admin.consent();
       long start = System.nanoTime();
-      consent.apply(withdrawals(imported));
+      ChoiceImport all = new ChoiceImport();
+      for (int i = 0; i < imported; i++) {
+        long share = MEMBERS / imported;
+        all.add(
+            uuids
+                ? withdrawal()
+                : new Choice(i * share + random.nextLong(share), Choice.Action.WITHDRAW, "ads"));
+      }
+      consent.fence(consent.load(all, Outset.ago(Duration.ZERO), more -> {}).edition(), step -> {});
       print("import of %d: %.0f ms", imported, millis(start, System.nanoTime()));
       start = System.nanoTime();
+      // Each enforcer has its own copy, and another while it joins.
+      long each = Math.min(uuids ? Long.MAX_VALUE : MEMBERS / 6, imported * 9L);
+      fleet.hostHeapMb += (int) ((2 * each * enforcers / Fleet.HOSTS) >> 20);
       fleet.startEnforcers(enforcers, 0);
       print("mass start, JVMs included: %.0f ms", millis(start, fleet.awaitLeases(version, start)));
       for (int round = 0; round < 3; round++) {
@@ -93,14 +107,11 @@ public final class ConsentBenchmark implements Callable<Integer> {
     for (long i = 0; i < (long) rate * seconds; i++) {
       long due = start + TimeUnit.SECONDS.toNanos(i) / rate;
       TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
-      List<Choice> one = withdrawals(1);
+      List<Choice> one = List.of(withdrawal());
       waits.add(
-          CompletableFuture.supplyAsync(
-              () -> {
-                consent.apply(one);
-                return millis(due, System.nanoTime());
-              },
-              callers));
+          consent
+              .applyAsync(one, Outset.ago(Duration.ZERO))
+              .thenApply(done -> millis(due, System.nanoTime())));
     }
     print(
         "withdrawal, fence included: %s",
@@ -114,10 +125,9 @@ public final class ConsentBenchmark implements Callable<Integer> {
         fleet.lapsesSince(start));
   }
 
-  private List<Choice> withdrawals(int count) {
-    return random
-        .longs(count, 0, MEMBERS)
-        .mapToObj(member -> new Choice(member, Choice.Action.WITHDRAW, "ads"))
-        .toList();
+  private Choice withdrawal() {
+    return uuids
+        ? Choice.withdraw(new UUID(random.nextLong(), random.nextLong()).toString(), "ads")
+        : new Choice(random.nextLong(MEMBERS), Choice.Action.WITHDRAW, "ads");
   }
 }

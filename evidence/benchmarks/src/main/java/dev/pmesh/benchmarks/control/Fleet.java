@@ -39,6 +39,7 @@ final class Fleet implements AutoCloseable {
   final List<Child> roots = new ArrayList<>();
   final List<Child> wardens = new ArrayList<>();
   final List<Child> hosts = new ArrayList<>();
+  int hostHeapMb = 2048;
   private final Path dir;
   private final Authority authority;
   private final Map<String, String> rootAddresses = members("root");
@@ -112,7 +113,7 @@ final class Fleet implements AutoCloseable {
     for (int i = 0; i < HOSTS; i++) {
       hosts.add(
           Child.start(
-              Jvm.launch("host" + i, dir, 2048, COLLECTOR, Enforcers.class.getName(), args)));
+              Jvm.launch("host" + i, dir, hostHeapMb, COLLECTOR, Enforcers.class.getName(), args)));
     }
   }
 

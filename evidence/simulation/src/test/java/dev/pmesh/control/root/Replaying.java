@@ -2,6 +2,7 @@ package dev.pmesh.control.root;
 
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.StampedChoice;
 import java.util.List;
 
@@ -14,7 +15,7 @@ public final class Replaying {
   }
 
   public void add(AuditEvent event, long millis) {
-    choices.add(event, millis);
+    choices.add(StampedChoices.of(event), choices.isOwn(event, millis));
   }
 
   public List<StampedChoice> toReplay() {

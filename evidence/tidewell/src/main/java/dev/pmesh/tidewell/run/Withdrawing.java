@@ -3,13 +3,16 @@ package dev.pmesh.tidewell.run;
 import com.google.common.math.Quantiles;
 import dev.pmesh.checker.History;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.protocol.admin.ChoiceImport;
 import dev.pmesh.protocol.admin.ConsentClient;
+import dev.pmesh.protocol.admin.Outset;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.traffic.Population;
 import dev.pmesh.tidewell.traffic.Seeds;
 import dev.pmesh.tidewell.workload.Event.Withdrawals;
 import dev.pmesh.tidewell.workload.Workload;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -22,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +33,6 @@ import org.slf4j.LoggerFactory;
 final class Withdrawing {
   private static final double TICK_SECONDS = 0.1;
   private static final int TRIES = 3;
-  private static final int MEMBERS_AN_IMPORT = 1_000_000;
 
   private final Workload workload;
   private final Population population;
@@ -55,26 +58,17 @@ final class Withdrawing {
 
   /** Imports the withdrawals from before the run, and returns their number. */
   long importEarlier() {
-    long all = 0;
-    long edition = 0;
-    Set<String> purposes = workload.alreadyWithdrawn().keySet();
-    int members = workload.members().count();
-    for (long first = 0; first < members; first += MEMBERS_AN_IMPORT) {
-      List<Choice> some = new ArrayList<>();
-      for (long member = first; member < Math.min(members, first + MEMBERS_AN_IMPORT); member++) {
-        for (String purpose : purposes) {
-          if (population.hadWithdrawn(member, purpose)) {
-            some.add(new Choice(member, Choice.Action.WITHDRAW, purpose));
-          }
-        }
-      }
-      edition = some.isEmpty() ? edition : consent.commit(some);
-      all += some.size();
+    ChoiceImport all = new ChoiceImport();
+    for (String purpose : workload.alreadyWithdrawn().keySet()) {
+      LongStream.range(0, workload.members().count())
+          .filter(member -> population.hadWithdrawn(member, purpose))
+          .forEach(member -> all.add(new Choice(member, Choice.Action.WITHDRAW, purpose)));
     }
-    if (all > 0) {
+    if (all.size() > 0) {
+      long edition = consent.load(all, Outset.ago(Duration.ZERO), more -> {}).edition();
       consent.fence(edition, progress -> {});
     }
-    return all;
+    return all.size();
   }
 
   /**

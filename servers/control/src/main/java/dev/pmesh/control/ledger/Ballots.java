@@ -3,26 +3,37 @@ package dev.pmesh.control.ledger;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Claims;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Histories;
+import dev.pmesh.protocol.internal.lease.PolicyShelf;
+import dev.pmesh.protocol.internal.link.PackedLists;
+import dev.pmesh.protocol.internal.link.PackedLists.Rows;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentState;
+import dev.pmesh.protocol.wire.Formats;
 import dev.pmesh.protocol.wire.Outcome;
+import dev.pmesh.protocol.wire.PackedChoices;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.StampedChoice;
 import dev.pmesh.protocol.wire.Stretches;
 import io.grpc.Status;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The members' choices, and the edition that they make with the policy. */
 final class Ballots {
@@ -53,9 +64,20 @@ final class Ballots {
   private Policy inForce;
 
   Ballots(ConsentState state, Policy policy) {
-    choices = Choices.NONE.applyDelta(state.getChoices().asReadOnlyByteBuffer());
+    this(state, policy, List.of(), List.of());
+  }
+
+  Ballots(
+      ConsentState state,
+      Policy policy,
+      List<ByteBuffer> choicesBeside,
+      List<ByteBuffer> claimsBeside) {
+    choices = Choices.NONE.applyDelta(orElse(state.getChoices(), choicesBeside));
     inForce = policy.inForce(Math.max(state.getEdition(), policy.version()), choices);
-    claims = Claims.decode(state.getClaims().asReadOnlyByteBuffer());
+    claims =
+        state.getClaims().isEmpty()
+            ? Claims.decode(orElse(state.getLongClaims(), claimsBeside), true)
+            : Claims.decode(state.getClaims().asReadOnlyByteBufferList(), false);
     maybeLost = state.getMaybeLost();
     if (state.hasHorizonAtLoss()) {
       horizonAtLoss = state.getHorizonAtLoss();
@@ -63,6 +85,10 @@ final class Ballots {
     grants.horizon = state.getHorizon();
     refusals.horizon = state.hasRefusalHorizon() ? state.getRefusalHorizon() : state.getHorizon();
     state.getRecentList().forEach(this::remember);
+  }
+
+  private static List<ByteBuffer> orElse(ByteString field, List<ByteBuffer> beside) {
+    return field.isEmpty() ? beside : field.asReadOnlyByteBufferList();
   }
 
   Policy inForce() {
@@ -122,6 +148,9 @@ final class Ballots {
     }
     maybeLost &= !batch.getComplete();
     Outcome.Builder outcome = count(batch.getChoicesList());
+    for (PackedChoices list : batch.getPackedList()) {
+      outcome.setLeftOut(outcome.getLeftOut() + countAll(list, batch.getRecovered()));
+    }
     if (!batch.getRecovered()) {
       grants.forgetOldest();
       refusals.forgetOldest();
@@ -142,7 +171,9 @@ final class Ballots {
     // A batch in the log of an earlier release names no position, and was acknowledged.
     long lowest = Math.max(grants.horizon + 1, batch.hasStamped() ? history.getResumed() : 0);
     if (!Histories.contains(history, batch.getStamped())
-        || batch.getChoicesList().stream()
+        || Stream.concat(
+                batch.getChoicesList().stream(),
+                batch.getPackedList().stream().map(PackedLists::heading))
             .anyMatch(
                 choice ->
                     choice.getStamp() > inForce.edition()
@@ -155,7 +186,7 @@ final class Ballots {
     Outcome.Builder outcome = Outcome.newBuilder();
     List<Choice> steps = new ArrayList<>();
     List<Integer> granted = new ArrayList<>();
-    claims = claims.with(Lists.transform(batch, StampedChoices::plain));
+    claims = claims.with(Lists.transform(batch, StampedChoices::plain), choices);
     for (int i = 0; i < batch.size(); i++) {
       StampedChoice choice = batch.get(i);
       if (StampedChoices.isGrant(choice)) {
@@ -187,6 +218,58 @@ final class Ballots {
     return outcome;
   }
 
+  /**
+   * Counts a list as if each choice were counted and at once forgotten. Gives the number of grants
+   * that had no effect.
+   */
+  private int countAll(PackedChoices list, boolean recovered) {
+    boolean grant = list.getAction() == StampedChoice.Action.GRANT;
+    Rows rows = Rows.of(list);
+    long[] members = rows.members();
+    long[] sorted = members.clone();
+    Arrays.sort(sorted);
+    Set<Long> repeated = new HashSet<>();
+    for (int i = 1; i < sorted.length; i++) {
+      if (sorted[i] == sorted[i - 1]) {
+        repeated.add(sorted[i]);
+      }
+    }
+    List<StampedChoice> singles = new ArrayList<>();
+    LongStream.Builder plain = LongStream.builder();
+    BitSet newcomers = new BitSet();
+    int leftOut = 0;
+    for (int i = 0; i < members.length; i++) {
+      long member = members[i];
+      long check = rows.checks()[i];
+      boolean isNew = check != 0 && claims.isVacant(member, choices);
+      if (byMember.containsKey(member)
+          || repeated.contains(member)
+          || !choices.isPlain(member)
+          || (member < 0 && !isNew && (claims.isShared(member) || !claims.knows(member, check)))) {
+        singles.add(rows.single(list, i));
+      } else if (grant && mayBeReversed(rows.single(list, i))) {
+        leftOut++;
+      } else {
+        plain.add(member);
+        newcomers.set(i, isNew);
+      }
+    }
+    claims =
+        claims.withImported(
+            newcomers.stream().mapToLong(i -> members[i]).toArray(),
+            newcomers.stream().mapToLong(i -> rows.checks()[i]).toArray(),
+            choices);
+    Choice.Action action = grant ? Choice.Action.GRANT : Choice.Action.WITHDRAW;
+    choices = choices.withAll(action, list.getPurpose(), plain.build().toArray());
+    Outcome.Builder others = count(singles);
+    // A recovery may be repeated, and goes by the grants' horizon.
+    if (!(grant && recovered)) {
+      Recent forgetting = grant ? grants : refusals;
+      forgetting.horizon = Math.max(forgetting.horizon, list.getStamp());
+    }
+    return leftOut + others.getDoubtedCount() + others.getOvertakenCount();
+  }
+
   /** Whether its opposite stands, and may be a later choice that is forgotten. */
   private boolean mayBeReversed(StampedChoice choice) {
     return StampedChoices.isGrant(choice)
@@ -212,19 +295,26 @@ final class Ballots {
     byMember.put(choice.getMember(), choice);
   }
 
-  void save(RootState.Builder state) {
+  /** Large sets are shared with the state, not copied. */
+  void save(RootState.Builder state, Formats inUse) {
     if (maybeLost) {
       state.getConsentBuilder().setMaybeLost(true);
     }
     if (horizonAtLoss != Long.MAX_VALUE) {
       state.getConsentBuilder().setHorizonAtLoss(horizonAtLoss);
     }
-    if (!byMember.isEmpty() || inForce.edition() != inForce.version()) {
+    // Imports show that the format was in use, even to roots that were restored to before that.
+    boolean keyed = PolicyShelf.mayKey(inUse) || claims.hasImports();
+    if (choices.mark() != Choices.NONE.mark()
+        || !byMember.isEmpty()
+        || inForce.edition() != inForce.version()) {
+      ByteString checks = PolicyShelf.wrap(claims.encode(keyed));
       state
           .getConsentBuilder()
           .setEdition(inForce.edition())
-          .setChoices(UnsafeByteOperations.unsafeWrap(choices.deltaFrom(Choices.NONE)))
-          .setClaims(UnsafeByteOperations.unsafeWrap(claims.encode()))
+          .setChoices(PolicyShelf.wrap(choices.encode(keyed)))
+          .setClaims(keyed ? ByteString.EMPTY : checks)
+          .setLongClaims(keyed ? checks : ByteString.EMPTY)
           .addAllRecent(grants.oldestFirst)
           .addAllRecent(refusals.oldestFirst)
           .setHorizon(grants.horizon)

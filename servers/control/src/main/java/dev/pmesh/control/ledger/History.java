@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.TextEdits;
 import dev.pmesh.protocol.wire.NewVersion;
 import io.grpc.Status;
 import java.io.IOException;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Every version as a delta, oldest first, and the newest ones' texts for rolling back to. */
 public record History(List<NewVersion> versions) {
   private static final long TEXT_BYTES_KEPT = 16 << 20;
+
+  /** Then a text is stored whole again, which bounds the work of reading one. */
+  private static final int MOST_EDITS_IN_A_ROW = 63;
 
   public History {
     versions = List.copyOf(versions);
@@ -92,15 +96,31 @@ public record History(List<NewVersion> versions) {
   }
 
   /** A version's text, unless it has been dropped. */
-  public static Optional<String> yaml(NewVersion version) {
+  public Optional<String> yaml(NewVersion version) {
+    return text(version).map(text -> new String(text, StandardCharsets.UTF_8));
+  }
+
+  /** The same in UTF-8. */
+  public Optional<byte[]> text(NewVersion version) {
+    if (version.hasEdit()) {
+      return last(earlier -> earlier.getInfo().getVersion() == version.getReplaces())
+          .flatMap(this::text)
+          .flatMap(earlier -> TextEdits.apply(earlier, version.getEdit()));
+    }
     if (version.getGzippedYaml().isEmpty()) {
       return Optional.empty();
     }
     try (InputStream in = new GZIPInputStream(version.getGzippedYaml().newInput())) {
-      return Optional.of(new String(in.readAllBytes(), StandardCharsets.UTF_8));
+      return Optional.of(in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether the next version's text may be stored as an edit. */
+  public boolean takesAnEdit() {
+    return Lists.reverse(versions).stream().takeWhile(NewVersion::hasEdit).count()
+        < MOST_EDITS_IN_A_ROW;
   }
 
   /** The first edition that has a version, which must exist. */
@@ -123,12 +143,21 @@ public record History(List<NewVersion> versions) {
     boolean same = edition == version.getInfo().getVersion();
     all.add(same ? version : version.toBuilder().setEdition(edition).build());
     long bytes = 0;
-    for (int i = all.size() - 1; i >= 0 && !all.get(i).getGzippedYaml().isEmpty(); i--) {
-      bytes += all.get(i).getGzippedYaml().size();
-      if (bytes > TEXT_BYTES_KEPT) {
-        all.set(i, all.get(i).toBuilder().clearGzippedYaml().build());
+    boolean needed = false;
+    for (int i = all.size() - 1; i >= 0 && textBytes(all.get(i)) > 0; i--) {
+      bytes += textBytes(all.get(i));
+      // An edit that is kept needs the text before it.
+      if (bytes > TEXT_BYTES_KEPT && !needed) {
+        all.set(i, all.get(i).toBuilder().clearGzippedYaml().clearEdit().build());
       }
+      needed = all.get(i).hasEdit();
     }
     return new History(all);
+  }
+
+  private static int textBytes(NewVersion version) {
+    return version.hasEdit()
+        ? 1 + version.getEdit().getSerializedSize()
+        : version.getGzippedYaml().size();
   }
 }

@@ -39,6 +39,7 @@ import dev.pmesh.protocol.wire.Stretches;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -118,6 +119,11 @@ public final class Ledger {
   private volatile View view;
 
   public Ledger(RootState state) {
+    this(state, List.of(), List.of());
+  }
+
+  /** For a state whose choices and long claims, if it lacks them, are in these buffers. */
+  public Ledger(RootState state, List<ByteBuffer> choices, List<ByteBuffer> longClaims) {
     requireFormat(state.getFormat());
     FormatSteps.requireReadable(state.getDirectory().getFormats());
     epoch = state.getEpoch();
@@ -142,7 +148,7 @@ public final class Ledger {
             state.getDirectory(),
             state.getLongestTermMillis(),
             state.getSuspended());
-    ballots = new Ballots(state.getConsent(), view.policy);
+    ballots = new Ballots(state.getConsent(), view.policy, choices, longClaims);
     timeline.note(ballots.inForce().edition());
   }
 
@@ -382,7 +388,7 @@ public final class Ledger {
     done.forEach((id, outcome) -> state.addDoneBuilder().setId(id).setOutcome(outcome));
     records.save(state);
     reserves.save(state);
-    ballots.save(state);
+    ballots.save(state, view.directory.getFormats());
     return state.build();
   }
 

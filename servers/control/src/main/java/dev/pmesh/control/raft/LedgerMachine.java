@@ -3,19 +3,19 @@ package dev.pmesh.control.raft;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Outcome;
-import dev.pmesh.protocol.wire.RootState;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -24,7 +24,6 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +36,20 @@ final class LedgerMachine extends BaseStateMachine {
    */
   private static final TermIndex SEED = TermIndex.valueOf(1, 1);
 
+  private static final long SNAPSHOT_PATIENCE_MILLIS = 30_000;
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Runnable onApplied;
   private final Object progress = new Object();
-  private @Nullable RootState seed;
+  private @Nullable StoredState seed;
   private volatile @Nullable Ledger ledger;
+  private volatile @Nullable Snapshots snapshots;
   private volatile boolean logFailed;
 
   /** No later entry has changed the ledger, so a root that has applied this one is up to date. */
   private volatile long changedAt;
 
-  LedgerMachine(@Nullable RootState seed, Runnable onApplied) {
+  LedgerMachine(@Nullable StoredState seed, Runnable onApplied) {
     this.seed = seed;
     this.onApplied = onApplied;
   }
@@ -59,6 +61,11 @@ final class LedgerMachine extends BaseStateMachine {
   /** Null until a newcomer has been sent its first snapshot. */
   @Nullable Ledger ledger() {
     return ledger;
+  }
+
+  /** Ratis holds on to a closed machine, and the disk's state needs the room to be read. */
+  void release() {
+    ledger = null;
   }
 
   long changedAt() {
@@ -94,8 +101,13 @@ final class LedgerMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, raft);
     storage.init(raft);
+    Snapshots own =
+        new Snapshots(
+            storage, raft.getStorageDir().getRoot().toPath(), () -> askForSnapshot(server, group));
+    snapshots = own;
     if (seed != null) {
-      write(SEED, seed);
+      own.write(SEED, seed);
+      var unused = own.adopt();
       seed = null;
     }
     reinitialize();
@@ -126,7 +138,8 @@ final class LedgerMachine extends BaseStateMachine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Outcome outcome = Objects.requireNonNull(ledger).apply(command);
+    Ledger applying = Objects.requireNonNull(ledger);
+    Outcome outcome = applying.apply(command);
     if (Ledger.mayChange(command)) {
       // First, for a reader that has waited for this entry.
       changedAt = entry.getIndex();
@@ -135,6 +148,7 @@ final class LedgerMachine extends BaseStateMachine {
     if (Ledger.mayChange(command)) {
       onApplied.run();
     }
+    Objects.requireNonNull(snapshots).applied(command, TermIndex.valueOf(entry), applying);
     byte[] reply = outcome.toBuilder().setIndex(changedAt).build().toByteArray();
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
   }
@@ -149,22 +163,32 @@ final class LedgerMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex end = getLastAppliedTermIndex();
-    write(end, Objects.requireNonNull(ledger).save());
-    return end.getIndex();
+    return Objects.requireNonNull(snapshots).adopt();
   }
 
-  private void write(TermIndex end, RootState state) throws IOException {
-    File file = storage.getSnapshotFile(end.getTerm(), end.getIndex());
-    StateFile.write(file.toPath(), state);
-    FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, end));
+  private static void askForSnapshot(RaftServer server, RaftGroupId group) throws IOException {
+    RaftClientReply reply =
+        server.snapshotManagement(
+            SnapshotManagementRequest.newCreate(
+                ClientId.randomId(), server.getId(), group, 0, SNAPSHOT_PATIENCE_MILLIS, 1));
+    if (!reply.isSuccess()) {
+      throw new IOException(reply.getException());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Snapshots own = snapshots;
+    if (own != null) {
+      own.close();
+    }
+    super.close();
   }
 
   private void load() throws IOException {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
-      ledger = new Ledger(StateFile.read(snapshot.getFile().getPath()));
+      ledger = StateFile.open(snapshot.getFile().getPath()).ledger();
       changedAt = snapshot.getIndex();
       setLastAppliedTermIndex(snapshot.getTermIndex());
       wakeReaders();

@@ -44,7 +44,7 @@ record OldStore(Path folder, Remains remains, boolean whole) {
                 && found.position().getIndex()
                     >= Math.max(endOf(snapshots.get(0)).getIndex(), LogEnd.read(folder))
             ? new OldStore(folder, found, true)
-            : new OldStore(folder, Remains.ofBackup(found.state()), false);
+            : new OldStore(folder, Remains.ofBackup(found.stored()), false);
       } catch (StateFile.UnknownFormatException e) {
         throw e;
       } catch (IOException e) {
@@ -65,7 +65,7 @@ record OldStore(Path folder, Remains remains, boolean whole) {
   }
 
   private static Remains replay(Path snapshot) throws IOException {
-    Ledger ledger = new Ledger(StateFile.read(snapshot));
+    Ledger ledger = StateFile.open(snapshot).ledger();
     TermIndex end = endOf(snapshot);
     OldLog log = OldLog.read(snapshot.resolve("../../current").normalize());
     for (LogEntryProto entry : log.entries()) {

@@ -15,8 +15,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where the roots depart from Ratis's defaults. */
 final class RaftSettings {
-  private static final int ENTRIES_A_SNAPSHOT = 4_096;
-
   private RaftSettings() {}
 
   static RaftProperties of(Path store) {
@@ -44,8 +42,10 @@ final class RaftSettings {
     Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("1MB"));
     Log.setPreallocatedSize(settings, SizeInBytes.valueOf("1MB"));
     Log.setPurgeUptoSnapshotIndex(settings, true);
-    Snapshot.setAutoTriggerEnabled(settings, true);
-    Snapshot.setAutoTriggerThreshold(settings, ENTRIES_A_SNAPSHOT);
+    Log.setSegmentCacheSizeMax(settings, SizeInBytes.valueOf("16MB"));
+    Log.setPurgeGap(settings, 1);
+    // Snapshots decides when one is due.
+    Snapshot.setAutoTriggerEnabled(settings, false);
     Snapshot.setRetentionFileNum(settings, 2);
     Snapshot.setTriggerWhenStopEnabled(settings, false);
     return settings;

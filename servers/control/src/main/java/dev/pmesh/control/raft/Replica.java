@@ -10,7 +10,6 @@ import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.RaftCall;
 import dev.pmesh.protocol.wire.RaftGroupName;
-import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Seat;
 import java.io.IOException;
@@ -85,7 +84,7 @@ public final class Replica implements AutoCloseable {
   public Replica(
       Seat self,
       RaftGroupName group,
-      @Nullable RootState seed,
+      @Nullable StoredState seed,
       Path store,
       Channels channels,
       Runnable onApplied)
@@ -94,7 +93,8 @@ public final class Replica implements AutoCloseable {
     this.group = group;
     groupId = RaftGroupId.valueOf(new UUID(group.getEpoch(), group.getId()));
     machine = new LedgerMachine(seed, onApplied);
-    List<Seat> founders = seed == null ? List.of() : seed.getDirectory().getRoster().getSeatsList();
+    List<Seat> founders =
+        seed == null ? List.of() : seed.state().getDirectory().getRoster().getSeatsList();
     logEnd = founders.size() == 1 ? new LogEnd(store) : null;
     HostAndPort address = HostAndPort.fromString(self.getAddress());
     transport =
@@ -327,6 +327,7 @@ public final class Replica implements AutoCloseable {
   public void close() throws IOException {
     transport.close();
     server.close();
+    machine.release();
   }
 
   private static RaftClientReply await(CompletableFuture<RaftClientReply> pending)

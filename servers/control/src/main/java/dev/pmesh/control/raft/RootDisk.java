@@ -1,7 +1,13 @@
 package dev.pmesh.control.raft;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.collect.Iterators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.protocol.internal.lease.ColdStart;
@@ -9,10 +15,16 @@ import dev.pmesh.protocol.internal.link.Birthmark;
 import dev.pmesh.protocol.wire.DiskPosition;
 import dev.pmesh.protocol.wire.RootState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,19 +38,30 @@ public final class RootDisk {
   private static final Logger LOG = LoggerFactory.getLogger(RootDisk.class);
 
   /** The state after a whole log, uncommitted tail included, and where that log ends. */
-  public record Remains(DiskPosition position, RootState state) {
+  public record Remains(DiskPosition position, StoredState stored) {
     public static final Remains NONE =
-        new Remains(DiskPosition.getDefaultInstance(), RootState.getDefaultInstance());
+        new Remains(
+            DiskPosition.getDefaultInstance(), StoredState.of(RootState.getDefaultInstance()));
+
+    /** A large one lacks its choices. */
+    public RootState state() {
+      return stored.state();
+    }
 
     /** A backup vouches for nothing. */
     public static Remains ofBackup(RootState state) {
-      return new Remains(position(state).build(), state);
+      return ofBackup(StoredState.of(state));
+    }
+
+    public static Remains ofBackup(StoredState stored) {
+      return new Remains(position(stored.state()).build(), stored);
     }
 
     /** The state after a log that ends at this term and index. */
     public static Remains ofLog(RootState state, long term, long index) {
       return new Remains(
-          position(state).setTerm(term).setIndex(index).setWitness(true).build(), state);
+          position(state).setTerm(term).setIndex(index).setWitness(true).build(),
+          StoredState.of(state));
     }
 
     public Remains orNewer(Remains other) {
@@ -47,11 +70,11 @@ public final class RootDisk {
     }
 
     Remains copied() {
-      return new Remains(position.toBuilder().setCopied(true).build(), state);
+      return new Remains(position.toBuilder().setCopied(true).build(), stored);
     }
 
     private Remains besideUnreadable() {
-      return new Remains(position.toBuilder().setUnreadable(true).build(), state);
+      return new Remains(position.toBuilder().setUnreadable(true).build(), stored);
     }
 
     private static DiskPosition.Builder position(RootState state) {
@@ -73,6 +96,9 @@ public final class RootDisk {
 
   private final Path dir;
 
+  /** What the last recovery found. An old store does not change. */
+  private final Map<Path, OldStore> recovered = new ConcurrentHashMap<>();
+
   public RootDisk(Path dir) throws IOException {
     this.dir = Files.createDirectories(dir);
   }
@@ -85,8 +111,10 @@ public final class RootDisk {
   public Remains recover() throws IOException {
     List<OldStore> found = new ArrayList<>();
     for (Path store : stores()) {
-      found.add(OldStore.read(store));
+      found.add(offHeap(OldStore.read(store)));
     }
+    recovered.clear();
+    found.forEach(store -> recovered.put(store.folder(), store));
     if (found.isEmpty()) {
       return Remains.NONE;
     }
@@ -104,6 +132,43 @@ public final class RootDisk {
       remains = remains.copied();
     }
     return found.stream().allMatch(OldStore::whole) ? remains : remains.besideUnreadable();
+  }
+
+  private OldStore offHeap(OldStore store) throws IOException {
+    Remains found = store.remains();
+    return new OldStore(
+        store.folder(), new Remains(found.position(), offHeap(found.stored())), store.whole());
+  }
+
+  /** The same state, with large choices in a file of its own that has no name. */
+  public StoredState offHeap(StoredState stored) throws IOException {
+    return stored.isSplit()
+        ? inFile(StateFile.encode(stored).iterator(), "a copy of the state")
+        : stored;
+  }
+
+  /** Decodes a state from its pieces, and keeps large choices off the heap. */
+  public StoredState receive(Iterator<ByteString> pieces, String origin) throws IOException {
+    ByteString start = ByteString.EMPTY;
+    while (pieces.hasNext() && start.size() <= StoredState.LARGE_BYTES) {
+      start = start.concat(pieces.next());
+    }
+    if (start.size() <= StoredState.LARGE_BYTES) {
+      return StoredState.of(StateFile.decode(start, origin));
+    }
+    return inFile(
+        Iterators.concat(
+            start.asReadOnlyByteBufferList().iterator(),
+            Iterators.transform(pieces, ByteString::asReadOnlyByteBuffer)),
+        origin);
+  }
+
+  private StoredState inFile(Iterator<ByteBuffer> pieces, String origin) throws IOException {
+    Path name = Files.createTempFile(dir, "state", ".tmp");
+    try (FileChannel file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE)) {
+      StateFile.writeTo(Channels.newOutputStream(file), pieces);
+      return StateFile.open(file, origin);
+    }
   }
 
   /** The epoch of the last pledge, or zero. A damaged record of it makes this an old disk. */
@@ -134,7 +199,8 @@ public final class RootDisk {
       if (store.equals(storeOf(incarnation))) {
         continue;
       }
-      if (OldStore.read(store).isCoveredBy(branch)) {
+      OldStore known = recovered.remove(store);
+      if ((known != null ? known : OldStore.read(store)).isCoveredBy(branch)) {
         delete(store);
       } else {
         String name = store.toFile().getName() + "-" + Long.toHexString(incarnation);

@@ -53,7 +53,7 @@ final class CompilerWarmUp {
 
   private void rehearse(Policy current, History history, int rounds) {
     try {
-      Optional<String> text = History.yaml(history.version(current.version()));
+      Optional<String> text = history.yaml(history.version(current.version()));
       for (int round = 0; round < rounds && text.isPresent(); round++) {
         Proposal same = new Proposal(current, compiler.next(current, text.get()), text.get());
         var unused =

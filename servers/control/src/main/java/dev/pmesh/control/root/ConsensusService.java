@@ -66,7 +66,7 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
 
   @Override
   public void seed(Founding founding, StreamObserver<Chunk> out) {
-    Replies.chunks(
+    Replies.buffers(
         out,
         () -> {
           require(callerIsRoot());

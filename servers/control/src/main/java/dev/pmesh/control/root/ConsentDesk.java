@@ -1,6 +1,5 @@
 package dev.pmesh.control.root;
 
-import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -10,12 +9,15 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.PackedLists;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.Edition;
 import dev.pmesh.protocol.wire.Outcome;
+import dev.pmesh.protocol.wire.PackedChoices;
 import dev.pmesh.protocol.wire.StampedChoice;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -50,6 +52,10 @@ final class ConsentDesk implements AutoCloseable {
 
   private final Consensus consensus;
   private final RootAuditWriter audit;
+
+  /** Apart, so that no member waits behind an import. */
+  private final RootAuditWriter importsAudit;
+
   private final Queue<Request> waiting = new LinkedBlockingQueue<>(MAX_WAITING);
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(
@@ -59,11 +65,15 @@ final class ConsentDesk implements AutoCloseable {
   ConsentDesk(Consensus consensus, Credentials credentials) {
     this.consensus = consensus;
     this.audit = new RootAuditWriter(credentials, Duration.ofSeconds(3));
+    this.importsAudit = new RootAuditWriter(credentials, Duration.ofSeconds(3));
   }
 
   /** Returns once the choices are in the audit and the log, with the edition that has them. */
   Edition change(ChoiceBatch choices, String by) throws IOException {
     check(choices);
+    if (choices.getPackedCount() > 0) {
+      return commitPacked(choices, by);
+    }
     Request request =
         new Request(
             choices, by, Access.certificate(), Context.current(), new CompletableFuture<>());
@@ -83,7 +93,10 @@ final class ConsentDesk implements AutoCloseable {
 
   private void check(ChoiceBatch batch) throws IOException {
     List<StampedChoice> choices = batch.getChoicesList();
-    if (choices.isEmpty() || choices.size() > StampedChoices.LARGEST_BATCH) {
+    if (batch.getPackedCount() > 0) {
+      requireSoundLists(batch);
+      choices = Lists.transform(batch.getPackedList(), PackedLists::heading);
+    } else if (choices.isEmpty() || choices.size() > StampedChoices.LARGEST_BATCH) {
       throw invalid("a change has 1 to " + StampedChoices.LARGEST_BATCH + " choices");
     }
     if (!batch.hasStamped() && choices.stream().anyMatch(StampedChoices::isGrant)) {
@@ -93,12 +106,49 @@ final class ConsentDesk implements AutoCloseable {
     }
     Ledger ledger = consensus.having(batch.getStamped().getEdition());
     ledger.requireFresh(batch);
+    if (batch.getPackedCount() > 0 && !PolicyShelf.mayKey(ledger.view().directory().getFormats())) {
+      throw Status.ABORTED
+          .withDescription("this root takes no packed choices yet")
+          .asRuntimeException();
+    }
     Policy policy = ledger.inForce();
     try {
       choices.forEach(choice -> StampedChoices.plain(choice).requireAskedBy(policy));
     } catch (IllegalArgumentException e) {
       throw invalid(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static void requireSoundLists(ChoiceBatch batch) {
+    List<PackedChoices> lists = batch.getPackedList();
+    if (batch.getChoicesCount() > 0
+        || lists.stream().mapToLong(PackedLists::size).sum() > PackedLists.LARGEST_BATCH
+        || lists.stream().mapToLong(PackedChoices::getSerializedSize).sum()
+            > PackedLists.LARGEST_BYTES
+        || !lists.stream().allMatch(PackedLists::isSound)) {
+      throw invalid("packed choices come alone, in lists of one part each, up to 3 MB in all");
+    }
+  }
+
+  /** It is as large as an edition may be, so it waits for no others. */
+  private Edition commitPacked(ChoiceBatch asked, String by) throws IOException {
+    Ledger.View view = consensus.local().orElseThrow(Consensus::notMember).view();
+    List<AuditEvent> records = new ArrayList<>();
+    for (PackedChoices list : asked.getPackedList()) {
+      records.addAll(PackedLists.events(list, by, view.policy().version(), view.lineage()));
+    }
+    importsAudit.record(Directories.activeCells(view.directory()), records);
+    ChoiceBatch.Builder batch =
+        ChoiceBatch.newBuilder()
+            .addAllPacked(asked.getPackedList())
+            .setStamped(asked.getStamped())
+            .addCallers(Access.certificate());
+    Outcome outcome = consensus.write(Ledger.command().setChoices(batch));
+    return Edition.newBuilder()
+        .setNumber(outcome.getEdition())
+        .setStretch(outcome.getStretch())
+        .setDoubted(outcome.getLeftOut())
+        .build();
   }
 
   private static StatusRuntimeException invalid(String why) {
@@ -149,15 +199,23 @@ final class ConsentDesk implements AutoCloseable {
     int from = 0;
     for (Request request : batch) {
       Range<Integer> own = Range.closedOpen(from, from + request.choices.getChoicesCount());
+      List<Integer> overtaken = placesIn(own, outcome.getOvertakenList());
+      List<Integer> doubted = placesIn(own, outcome.getDoubtedList());
       request.edition.complete(
           Edition.newBuilder()
               .setNumber(outcome.getEdition())
               .setStretch(outcome.getStretch())
-              .setOvertaken(Collections2.filter(outcome.getOvertakenList(), own).size())
-              .setDoubted(Collections2.filter(outcome.getDoubtedList(), own).size())
+              .setOvertaken(overtaken.size())
+              .addAllOvertakenAt(overtaken)
+              .setDoubted(doubted.size())
+              .addAllDoubtedAt(doubted)
               .build());
       from = own.upperEndpoint();
     }
+  }
+
+  private static List<Integer> placesIn(Range<Integer> own, List<Integer> places) {
+    return places.stream().filter(own).map(place -> place - own.lowerEndpoint()).toList();
   }
 
   private Outcome commit(List<Request> batch) throws IOException {
@@ -182,5 +240,6 @@ final class ConsentDesk implements AutoCloseable {
   public void close() {
     thread.shutdown();
     audit.close();
+    importsAudit.close();
   }
 }

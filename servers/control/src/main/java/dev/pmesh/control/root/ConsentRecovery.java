@@ -9,10 +9,12 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.PackedLists;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.PackedChoices;
 import dev.pmesh.protocol.wire.StampedChoice;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
@@ -107,8 +109,15 @@ final class ConsentRecovery {
   }
 
   private int replay(Ledger ledger, List<String> absent) throws IOException {
-    RecordedChoices recorded = recorded(ledger, absent);
-    return commit(recorded.toReplay()) + commit(recorded.toUphold(consensus.read()));
+    RecordedChoices singles = new RecordedChoices(ledger);
+    List<PackedChoices> lists = recorded(ledger, absent, singles).sift();
+    int count = commit(singles.toReplay()) + commit(singles.toUphold(consensus.read()));
+    // Last, as these make the roots doubt the grants with lower stamps.
+    for (List<PackedChoices> some : PackedLists.batches(lists)) {
+      var batch = ChoiceBatch.newBuilder().addAllPacked(some).setRecovered(true);
+      consensus.write(Ledger.command().setChoices(batch));
+    }
+    return count + lists.stream().mapToInt(PackedLists::size).sum();
   }
 
   private int commit(List<StampedChoice> choices) throws IOException {
@@ -120,8 +129,9 @@ final class ConsentRecovery {
   }
 
   /** It reads records of any time, since those are dated by the clock of any root. */
-  private RecordedChoices recorded(Ledger ledger, List<String> absent) throws IOException {
-    RecordedChoices choices = new RecordedChoices(ledger);
+  private RecordedImports recorded(Ledger ledger, List<String> absent, RecordedChoices singles)
+      throws IOException {
+    RecordedImports choices = new RecordedImports(ledger, singles);
     Directory directory = ledger.view().directory();
     List<Cell> needed = present(directory, absent);
     try (var audit = new AuditReader(credentials, () -> Directories.auditCells(directory))) {

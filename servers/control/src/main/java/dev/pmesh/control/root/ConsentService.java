@@ -4,7 +4,9 @@ import com.google.protobuf.Empty;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.rpc.Access;
+import dev.pmesh.control.rpc.FormatCheck;
 import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Age;
@@ -47,6 +49,7 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
       }
       return Edition.newBuilder()
           .setNumber(ledger.inForce().edition())
+          .setPacks(PolicyShelf.mayKey(ledger.view().directory().getFormats()))
           .setStretches(ledger.view().stretches())
           .build();
     }
@@ -85,6 +88,7 @@ final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
 
   @Override
   public void inForce(Empty request, StreamObserver<PolicyUpdate> out) {
-    Replies.one(out, () -> PolicyShelf.pack(reads.get().inForce()));
+    boolean keyed = FormatCheck.caller().version(Format.CHOICES.id()) >= PolicyShelf.KEYED_CHOICES;
+    Replies.one(out, () -> PolicyShelf.pack(reads.get().inForce(), keyed));
   }
 }

@@ -1,26 +1,29 @@
 package dev.pmesh.control.root;
 
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Iterators;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.StateFile;
-import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.control.raft.StoredState;
 import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.wire.Chunk;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Farewell;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RaftGroupName;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.RootReport.Phase;
-import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Seat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -33,19 +36,19 @@ final class Incarnation {
   private final RootDisk disk;
   private final Channels channels;
   private final Granting granting;
-  private final RootState remains;
+  private final StoredState remains;
   private final Duration longestTerm;
   private final BooleanSupplier toldToFound;
   private final Map<String, Farewell> farewells = new ConcurrentSkipListMap<>();
   private long pledgedAt;
   private Farewells.Ending ending = Farewells.Ending.NONE;
   private volatile RootReport report;
-  private volatile @Nullable ByteString seed;
+  private volatile @Nullable StoredState seed;
   private volatile @Nullable Replica replica;
 
   Incarnation(
       RootReport waiting,
-      RootState remains,
+      StoredState remains,
       RootDisk disk,
       Channels channels,
       Granting granting,
@@ -107,33 +110,33 @@ final class Incarnation {
     disk.pledge(founding.getGroup().getEpoch());
     pledgedAt = System.nanoTime();
     if (founding.getSource().equals(seat().getName())) {
-      seed = StateFile.encode(Seeds.of(remains, founding, longestTerm));
+      seed = remains.with(Seeds.of(remains.state(), founding, longestTerm));
     }
     report = report.toBuilder().setPledge(founding).build();
   }
 
   /** As a founding's source: what the other founders start from. */
-  ByteString seed(Founding founding) throws IOException {
-    ByteString bytes = seed;
-    if (bytes == null || !founding.equals(report.getPledge())) {
+  List<ByteBuffer> seed(Founding founding) throws IOException {
+    StoredState state = seed;
+    if (state == null || !founding.equals(report.getPledge())) {
       throw new IOException("this root is not the source of that founding");
     }
-    return bytes;
+    return StateFile.encode(state);
   }
 
   void found() throws IOException {
     Founding founding = report.getPledge();
-    ByteString bytes = seed;
-    if (bytes == null) {
+    StoredState state = seed;
+    if (state == null) {
       Roster founders = Roster.newBuilder().addAllSeats(founding.getSeatsList()).build();
       String source = Rosters.seat(founders, founding.getSource()).orElseThrow().getAddress();
-      bytes =
-          AdminClient.join(
-              ConsensusGrpc.newBlockingStub(channels.to(source))
-                  .withDeadlineAfter(30, TimeUnit.SECONDS)
-                  .seed(founding));
+      Iterator<Chunk> chunks =
+          ConsensusGrpc.newBlockingStub(channels.to(source))
+              .withDeadlineAfter(30, TimeUnit.SECONDS)
+              .seed(founding);
+      state = disk.receive(Iterators.transform(chunks, Chunk::getData), "the founding state");
     }
-    start(founding.getGroup(), StateFile.decode(bytes, "the founding state"));
+    start(founding.getGroup(), state);
   }
 
   void join(RaftGroupName group) throws IOException {
@@ -168,7 +171,7 @@ final class Incarnation {
     farewells.put(farewell.getSeat().getName(), farewell);
   }
 
-  private void start(RaftGroupName group, @Nullable RootState state) throws IOException {
+  private void start(RaftGroupName group, @Nullable StoredState state) throws IOException {
     var store = disk.storeOf(seat().getIncarnation());
     replica = new Replica(seat(), group, state, store, channels, granting::ledgerChanged);
     report = report.toBuilder().setPhase(Phase.STARTED).setGroup(group).clearFarewells().build();

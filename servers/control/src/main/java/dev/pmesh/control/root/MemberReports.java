@@ -13,6 +13,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.KnownCells;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import dev.pmesh.protocol.internal.link.PackedLists;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.MemberQuery;
@@ -74,17 +75,19 @@ record MemberReports(Consensus consensus, Credentials credentials) {
   private static void addHistory(MemberReport.Builder report, AuditReader audit, long[] spellings) {
     Map<StampedChoice, AuditRecord> first = new LinkedHashMap<>();
     for (long member : spellings) {
-      Completeness answer =
-          audit.search(
-              Search.ALL
-                  .kind(AuditEvent.Kind.CONSENT)
-                  .destination(StampedChoices.destination(member)),
-              found -> {
-                first.putIfAbsent(StampedChoices.of(found.event()), found);
-                return true;
-              });
-      if (!answer.complete()) {
-        report.addGaps("the history is " + answer);
+      for (String place :
+          List.of(StampedChoices.destination(member), PackedLists.destination(member))) {
+        Completeness answer =
+            audit.search(
+                Search.ALL.kind(AuditEvent.Kind.CONSENT).destination(place),
+                found -> {
+                  hers(found.event(), member).forEach(choice -> first.putIfAbsent(choice, found));
+                  return true;
+                });
+        String gap = "the history is " + answer;
+        if (!answer.complete() && !report.getGapsList().contains(gap)) {
+          report.addGaps(gap);
+        }
       }
     }
     first.entrySet().stream()
@@ -97,6 +100,14 @@ record MemberReports(Consensus consensus, Credentials credentials) {
                     .setMillis(step.getValue().time().toEpochMilli())
                     .setBy(step.getValue().event().source())
                     .setAuditId(step.getValue().id().toString()));
+  }
+
+  private static List<StampedChoice> hers(AuditEvent event, long member) {
+    return PackedLists.isList(event)
+        ? PackedLists.singles(PackedLists.of(event)).stream()
+            .filter(one -> one.getMember() == member)
+            .toList()
+        : List.of(StampedChoices.of(event));
   }
 
   /**

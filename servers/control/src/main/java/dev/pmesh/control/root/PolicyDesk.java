@@ -31,10 +31,12 @@ import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.TextEdit;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,7 @@ final class PolicyDesk {
   private final Credentials credentials;
   private final ConsentRecovery recovery;
   private final Duration longestTerm;
+  private final PolicyTexts texts = new PolicyTexts();
   private final PreviewRoom previews = new PreviewRoom();
 
   /** Apart, so that nobody but an admin can hold up a tightening. */
@@ -72,8 +75,27 @@ final class PolicyDesk {
     this.consensus = consensus;
   }
 
-  CommitReply commit(CommitRequest request, String admin) throws IOException {
+  CommitReply commit(CommitRequest asked, String admin) throws IOException {
+    CommitRequest request = asked.hasEdit() ? withWholeText(asked) : asked;
     return changes.forChange(lengthOf(request.getChange()), () -> commitNow(request, admin));
+  }
+
+  private CommitRequest withWholeText(CommitRequest edited) throws IOException {
+    CommitRequest.Builder request = edited.toBuilder().clearEdit();
+    // No version's text changes, and the checksum tells if this root's past is another.
+    Ledger ledger = consensus.local().orElseThrow(Consensus::notMember);
+    if (ledger.view().policy().version() < request.getReplaces()) {
+      ledger = consensus.read();
+    }
+    request
+        .getChangeBuilder()
+        .setYaml(
+            texts
+                .edited(ledger.history(), request.getReplaces(), edited.getEdit())
+                .orElseThrow(
+                    Status.NOT_FOUND.withDescription("the edit fits no text here; send the whole")
+                        ::asRuntimeException));
+    return request.build();
   }
 
   ApproveReply approve(ApproveRequest request, String owner) throws IOException {
@@ -95,11 +117,10 @@ final class PolicyDesk {
       return change.getYaml().length();
     }
     // A text that is gone is no error here, as a repeated request may not need it.
-    return consensus
-        .read()
-        .history()
+    History history = consensus.read().history();
+    return history
         .last(version -> version.getInfo().getVersion() == change.getRollbackTo())
-        .flatMap(History::yaml)
+        .flatMap(history::yaml)
         .map(String::length)
         .orElse(0);
   }
@@ -119,8 +140,14 @@ final class PolicyDesk {
     if (view.suspended() && !request.getResume()) {
       throw Seeds.suspended();
     }
+    String given = request.getChange().getYaml();
+    byte[] text = given.getBytes(StandardCharsets.UTF_8);
+    Optional<TextEdit> edit = texts.toStore(view, ledger.history(), text);
     // Side by side, as compressing a large text takes as long as compiling a small change to it.
-    var gzipped = CompletableFuture.supplyAsync(() -> History.gzip(request.getChange().getYaml()));
+    CompletableFuture<ByteString> gzipped =
+        edit.isPresent()
+            ? CompletableFuture.completedFuture(ByteString.EMPTY)
+            : CompletableFuture.supplyAsync(() -> History.gzip(given));
     Proposal proposal = Proposal.of(request.getChange(), view.policy(), ledger.history(), compiler);
     String digest = proposal.digest();
     // Before they are relied on, so that the ledger sees any that a revocation drops meanwhile.
@@ -149,6 +176,7 @@ final class PolicyDesk {
             .setDigest(digest)
             .setFirst(request.getFirst())
             .setResume(request.getResume());
+    edit.ifPresent(version::setEdit);
     version
         .getInfoBuilder()
         .setVersion(next.version())
@@ -183,6 +211,9 @@ final class PolicyDesk {
                 .setVersion(version)
                 .setLongestTermMillis(longestTerm.toMillis())
                 .setSealKey(drawKey()));
+    if (request.getChange().hasYaml()) {
+      texts.note(version.getInfo(), text);
+    }
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
     reply.addAllNotes(recovered);
     if (version.getAbsentWardensCount() > 0) {
@@ -224,14 +255,15 @@ final class PolicyDesk {
     if (change.hasRollbackTo() && change.getRollbackTo() > first.getReplaced()) {
       return true;
     }
-    if (change.hasRollbackTo() && History.yaml(history.version(change.getRollbackTo())).isEmpty()) {
+    if (change.hasRollbackTo() && history.yaml(history.version(change.getRollbackTo())).isEmpty()) {
       return false;
     }
     String wanted =
         change.hasRollbackTo()
             ? Proposal.of(change, history.policy(first.getReplaced()), history, compiler).yaml()
             : change.getYaml();
-    return History.yaml(history.version(first.getVersion()))
+    return history
+        .yaml(history.version(first.getVersion()))
         .filter(text -> !text.equals(wanted))
         .isPresent();
   }
@@ -351,7 +383,7 @@ final class PolicyDesk {
     if (version != 0) {
       NewVersion stored = history.version(version);
       found.setInfo(stored.getInfo());
-      History.yaml(stored).ifPresent(found::setYaml);
+      history.yaml(stored).ifPresent(found::setYaml);
     }
     return found.build();
   }

@@ -47,7 +47,8 @@ record Proposal(Policy current, Policy next, String yaml) {
       return change.getYaml();
     }
     long target = change.getRollbackTo();
-    return History.yaml(history.version(target))
+    return history
+        .yaml(history.version(target))
         .orElseThrow(
             Status.NOT_FOUND.withDescription("the text of version " + target + " is gone")
                 ::asRuntimeException);

@@ -39,10 +39,12 @@ final class RecordedChoices {
     known = ledger.choices();
   }
 
-  void add(AuditEvent event, long millis) {
-    StampedChoice choice = StampedChoices.of(event);
-    boolean own =
-        StampedChoices.lineage(event).map(its -> its == lineage).orElse(millis >= foundedMillis);
+  /** Whether this control plane made a record. */
+  boolean isOwn(AuditEvent event, long millis) {
+    return StampedChoices.lineage(event).map(its -> its == lineage).orElse(millis >= foundedMillis);
+  }
+
+  void add(StampedChoice choice, boolean own) {
     boolean settled = own && choice.getStamp() <= horizon;
     if (StampedChoices.isGrant(choice)) {
       unlifted

@@ -99,7 +99,8 @@ public final class RootNode implements Closeable {
     disk = new RootDisk(config.dir().resolve("root"));
     firstUse = FirstUse.take(credentials);
     Path restore = config.restore();
-    backup = restore == null ? Remains.NONE : Remains.ofBackup(StateFile.read(restore));
+    backup =
+        restore == null ? Remains.NONE : Remains.ofBackup(disk.offHeap(StateFile.open(restore)));
     roots = new RootList(config);
     peers = new Peers(channels, others(), news::release);
     peers.watchConnections();
@@ -381,7 +382,7 @@ public final class RootNode implements Closeable {
         .setIncarnation(RandomIds.draw());
     return new Incarnation(
         report.build(),
-        remains.state(),
+        remains.stored(),
         disk,
         channels,
         granting,

@@ -1,7 +1,9 @@
 package dev.pmesh.control.rpc;
 
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.internal.lease.FormatsRead;
 import dev.pmesh.protocol.internal.lease.Grantor;
+import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.wire.GrantorStatus;
 import dev.pmesh.protocol.wire.LeaseNotice;
@@ -74,6 +76,7 @@ public final class LeaseEndpoint implements AutoCloseable {
     private final String holder;
     private final FormatsRead formats = FormatCheck.caller();
     private final ServerCallStreamObserver<LeaseNotice> out;
+    private final PiecewiseNotices pieces;
     private Grantor.@Nullable Session session;
     private boolean heard;
     private int handled;
@@ -83,6 +86,13 @@ public final class LeaseEndpoint implements AutoCloseable {
     Stream(String holder, ServerCallStreamObserver<LeaseNotice> out) {
       this.holder = holder;
       this.out = out;
+      this.pieces = new PiecewiseNotices(out);
+      out.setOnReadyHandler(
+          () -> {
+            if (pieces.isBusy()) {
+              thread.execute(this::proceed);
+            }
+          });
       // With a handler set, writing to a cancelled call does nothing and does not throw.
       out.setOnCancelHandler(() -> urgently(this::forget));
       out.disableAutoRequest();
@@ -135,10 +145,18 @@ public final class LeaseEndpoint implements AutoCloseable {
         return;
       }
       unread = out.isReady() ? 0 : unread + 1;
-      if (unread <= WINDOW) {
-        out.onNext(notice);
-      } else {
+      if (unread > WINDOW) {
         end(Status.UNAVAILABLE.withDescription("too much left unread"));
+      } else if (formats.version(Format.CHOICES.id()) >= PolicyShelf.KEYED_CHOICES) {
+        pieces.send(notice);
+      } else {
+        out.onNext(notice);
+      }
+    }
+
+    private void proceed() {
+      if (!over && pieces.proceed()) {
+        unread = 0;
       }
     }
 

@@ -1,12 +1,18 @@
 package dev.pmesh.control.rpc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.pmesh.protocol.wire.Chunk;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.CallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
 
 /** Turns blocking handlers into gRPC replies. An I/O failure tells the caller to try elsewhere. */
 public final class Replies {
@@ -38,15 +44,42 @@ public final class Replies {
   }
 
   public static void chunks(StreamObserver<Chunk> out, Answer<ByteString> answer) {
+    buffers(out, () -> answer.get().asReadOnlyByteBufferList());
+  }
+
+  public static void buffers(StreamObserver<Chunk> out, Answer<List<ByteBuffer>> answer) {
     many(
         out,
         () -> {
-          ByteString all = answer.get();
-          for (int from = 0; from < all.size(); from += CHUNK_BYTES) {
-            ByteString data = all.substring(from, Math.min(all.size(), from + CHUNK_BYTES));
+          ByteString data = ByteString.EMPTY;
+          for (ByteBuffer shared : answer.get()) {
+            ByteBuffer some = shared.duplicate();
+            while (some.hasRemaining()) {
+              data =
+                  data.concat(
+                      ByteString.copyFrom(
+                          some, Math.min(some.remaining(), CHUNK_BYTES - data.size())));
+              if (data.size() == CHUNK_BYTES) {
+                awaitRoom(out);
+                out.onNext(Chunk.newBuilder().setData(data).build());
+                data = ByteString.EMPTY;
+              }
+            }
+          }
+          if (!data.isEmpty()) {
             out.onNext(Chunk.newBuilder().setData(data).build());
           }
         });
+  }
+
+  /** Otherwise all of a large answer would be copied into the connection's buffers at once. */
+  private static void awaitRoom(StreamObserver<?> out) {
+    while (out instanceof CallStreamObserver<?> call && !call.isReady()) {
+      if (Context.current().isCancelled()) {
+        throw Status.CANCELLED.asRuntimeException();
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    }
   }
 
   public static void many(StreamObserver<?> out, Work work) {

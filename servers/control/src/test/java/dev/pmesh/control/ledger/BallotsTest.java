@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.lease.Histories;
+import dev.pmesh.protocol.internal.link.PackedLists;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentState;
 import dev.pmesh.protocol.wire.Outcome;
+import dev.pmesh.protocol.wire.PackedChoices;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.StampedChoice;
 import dev.pmesh.protocol.wire.Stretches;
@@ -18,7 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BallotsTest {
   private static final Policy POLICY =
@@ -27,13 +34,13 @@ class BallotsTest {
   private Ballots ballots = new Ballots(ConsentState.newBuilder().setEdition(5).build(), POLICY);
 
   private Outcome cast(List<StampedChoice> choices) {
-    Outcome outcome =
-        ballots.cast(
-            ChoiceBatch.newBuilder().addAllChoices(choices).build(),
-            Stretches.getDefaultInstance(),
-            false);
+    return cast(ChoiceBatch.newBuilder().addAllChoices(choices));
+  }
+
+  private Outcome cast(ChoiceBatch.Builder batch) {
+    Outcome outcome = ballots.cast(batch.build(), Stretches.getDefaultInstance(), false);
     RootState.Builder state = RootState.newBuilder();
-    ballots.save(state);
+    ballots.save(state, FormatsInUse.ofThisBuild());
     ballots = new Ballots(state.getConsent(), POLICY);
     return outcome;
   }
@@ -63,6 +70,74 @@ class BallotsTest {
       }
     }
     assertThat(ballots.inForce().edition()).isEqualTo(405);
+  }
+
+  private Outcome castPacked(long stamp, Choice... alike) {
+    var rows =
+        new PackedLists.Rows(
+            Stream.of(alike).mapToLong(Choice::member).toArray(),
+            Stream.of(alike).mapToLong(Choice::check).toArray());
+    var like =
+        PackedChoices.newBuilder()
+            .setAction(StampedChoices.of(alike[0], stamp).getAction())
+            .setPurpose(alike[0].purpose())
+            .setStamp(stamp);
+    return cast(ChoiceBatch.newBuilder().addPacked(rows.pack(like.build(), rows.positions())));
+  }
+
+  @Test
+  void importedChoicesKeepTheOrderOfStampsAlthoughTheyAreNotRemembered() {
+    cast(List.of(StampedChoices.of(Choice.withdraw("bob", "ads"), 4)));
+    castPacked(
+        3, Choice.withdraw("1", "ads"), Choice.withdraw("2", "ads"), Choice.withdraw("ann", "ads"));
+
+    assertThat(cast(List.of(StampedChoices.of(Choice.grant("1", "ads"), 2))).getDoubtedCount())
+        .isOne();
+    Outcome early =
+        castPacked(
+            3, Choice.grant("ann", "ads"), Choice.grant("bob", "ads"), Choice.grant("3", "ads"));
+    assertThat(early.getLeftOut()).isEqualTo(2);
+    assertThat(granted("1", "2", "3", "ann", "bob")).containsExactly("3");
+
+    assertThat(
+            castPacked(
+                    5,
+                    Choice.grant("2", "ads"),
+                    Choice.grant("ann", "ads"),
+                    Choice.grant("bob", "ads"))
+                .getLeftOut())
+        .isZero();
+    assertThat(granted("1", "2", "3", "ann", "bob")).containsExactly("2", "3", "ann", "bob");
+    assertThatThrownBy(() -> castPacked(5, Choice.withdraw("2", "ads")))
+        .hasMessageContaining("new stamp");
+  }
+
+  private List<String> granted(String... ids) {
+    return Stream.of(ids)
+        .filter(id -> !StampedChoices.isRefused(ballots.choices(), Choice.grant(id, "ads")))
+        .filter(id -> ballots.choices().of(Members.key(id), "ads").isPresent())
+        .toList();
+  }
+
+  /** Each of the two comes alone or in an import, whichever is first. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void anImportTellsIdsWithOneKeyApart(boolean hersPacked, boolean hisPacked) {
+    Choice hers = Choice.withdraw("ann", "ads");
+    Choice his = new Choice(hers.member(), Choice.Action.GRANT, "ads", ~hers.check() | 1);
+    Choice unchecked = new Choice(Members.key("eve"), Choice.Action.WITHDRAW, "ads");
+    choose(unchecked, false);
+    choose(Choice.withdraw("bob", "ads"), true);
+    choose(hers, hersPacked);
+    choose(his, hisPacked);
+    choose(Choice.grant("bob", "ads"), hisPacked);
+    choose(Choice.grant("eve", "ads"), hisPacked);
+    assertThat(granted("ann", "bob", "eve")).containsExactly("bob", "eve");
+  }
+
+  private void choose(Choice choice, boolean packed) {
+    long now = ballots.inForce().edition();
+    var unused = packed ? castPacked(now, choice) : cast(List.of(StampedChoices.of(choice, now)));
   }
 
   @Test

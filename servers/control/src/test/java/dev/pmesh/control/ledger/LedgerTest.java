@@ -254,7 +254,7 @@ class LedgerTest {
   private static void assertIsTheSample(RootState state) {
     Ledger ledger = new Ledger(state);
     assertThat(ledger.view().policy().version()).isEqualTo(2);
-    assertThat(History.yaml(ledger.history().version(1)).orElseThrow())
+    assertThat(ledger.history().yaml(ledger.history().version(1)).orElseThrow())
         .contains("matchmaking, ads");
     assertThat(ledger.history().policy(2).fingerprint())
         .isEqualTo(ledger.view().policy().fingerprint());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentState;
 import dev.pmesh.protocol.wire.RootState;
@@ -23,7 +24,7 @@ class LostChoicesTest {
     assertThat(ballots.publish(first)).isOne();
     Policy second = first.next(text.formatted("opt_out"));
     RootState.Builder saved = RootState.newBuilder();
-    ballots.save(saved);
+    ballots.save(saved, FormatsInUse.ofThisBuild());
     Ballots later = new Ballots(saved.getConsent(), first);
     assertThatThrownBy(() -> later.requireChoicesFor(second)).hasMessageContaining("started empty");
     ChoiceBatch complete = ChoiceBatch.newBuilder().setComplete(true).build();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentState;
@@ -36,7 +37,7 @@ class SharedKeysTest {
     }
     Outcome outcome = ballots.cast(batch.build(), Stretches.getDefaultInstance(), false);
     RootState.Builder state = RootState.newBuilder();
-    ballots.save(state);
+    ballots.save(state, FormatsInUse.ofThisBuild());
     ballots = new Ballots(state.getConsent(), POLICY);
     return outcome;
   }

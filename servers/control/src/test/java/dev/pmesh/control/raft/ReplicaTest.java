@@ -194,7 +194,7 @@ class ReplicaTest {
     Credentials credentials = credentials();
     Server server = serve(credentials, postTo(replicas, link, delay));
     List<Seat> seats = Stream.of("a", "b", "c").map(n -> seat(n, server.getPort(), 1)).toList();
-    RootState seed = seed(1, seats);
+    StoredState seed = seed(1, seats);
     ExecutorService readers = Executors.newCachedThreadPool();
     try (Channels channels = new Channels(credentials);
         Replica a =
@@ -276,7 +276,7 @@ class ReplicaTest {
     Map<String, Replica> replicas = new ConcurrentHashMap<>();
     Server server = serve(credentials, postTo(replicas, arrives, beforeAnswer));
     List<Seat> seats = Stream.of("a", "b").map(name -> seat(name, server.getPort(), 1)).toList();
-    RootState seed = seed(1, seats);
+    StoredState seed = seed(1, seats);
     try (Channels channels = new Channels(credentials);
         Replica a =
             new Replica(seats.get(0), group(1), seed, dir.resolve("a"), channels, () -> {});
@@ -482,7 +482,7 @@ class ReplicaTest {
       channels.close();
     }
 
-    private void start(Seat seat, @Nullable RootState seed) throws IOException {
+    private void start(Seat seat, @Nullable StoredState seed) throws IOException {
       replicas.put(
           id(seat), new Replica(seat, group(1), seed, dir.resolve(id(seat)), channels, () -> {}));
     }
@@ -571,7 +571,7 @@ class ReplicaTest {
     return RaftGroupName.newBuilder().setEpoch(epoch).setId(epoch).build();
   }
 
-  private static RootState seed(long epoch, List<Seat> seats) {
+  private static StoredState seed(long epoch, List<Seat> seats) {
     Founding founding =
         Founding.newBuilder()
             .setGroup(group(epoch))
@@ -579,6 +579,6 @@ class ReplicaTest {
             .setLossy(true)
             .setTermMillis(5_000)
             .build();
-    return Seeds.of(RootState.getDefaultInstance(), founding, Duration.ZERO);
+    return StoredState.of(Seeds.of(RootState.getDefaultInstance(), founding, Duration.ZERO));
   }
 }

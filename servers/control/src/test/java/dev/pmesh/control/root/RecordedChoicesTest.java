@@ -72,7 +72,7 @@ class RecordedChoicesTest {
   private static boolean consents(Ledger ledger, AuditEvent... oldestFirst) {
     RecordedChoices recorded = new RecordedChoices(ledger);
     for (AuditEvent event : oldestFirst) {
-      recorded.add(event, 0);
+      recorded.add(StampedChoices.of(event), recorded.isOwn(event, 0));
     }
     recover(ledger, recorded.toReplay());
     recover(ledger, recorded.toUphold(ledger));

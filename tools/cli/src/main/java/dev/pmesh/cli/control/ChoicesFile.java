@@ -5,27 +5,25 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import com.google.common.primitives.Ints;
 import dev.pmesh.cli.Output;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.admin.ChoiceImport;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.function.Consumer;
 
 /** Reads members' choices from CSV, a row at a time. Each failure names the file and the row. */
 record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
   private static final List<String> COLUMNS = List.of("member", "purpose", "choice");
 
-  /** Gives the number of choices. */
-  long read(Consumer<Choice> out) throws IOException {
+  ChoiceImport read() throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IOException(file + ": is no file");
     }
@@ -35,32 +33,32 @@ record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
             .with(CsvSchema.emptySchema().withColumnSeparator(separator))
             .withFeatures(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.TRIM_SPACES);
     long row = 1;
-    long count = 0;
-    Set<Long> erased = new HashSet<>();
+    ChoiceImport all = new ChoiceImport();
     try (MappingIterator<String[]> rows = reader.readValues(file.toFile())) {
       String[] header = rows.hasNextValue() ? rows.nextValue() : new String[0];
       int[] at = positions(header);
       for (row = 2; rows.hasNextValue(); row++) {
         String[] cells = rows.nextValue();
-        if (!Arrays.stream(cells).skip(header.length).allMatch(String::isEmpty)) {
+        if (!areEmpty(cells, header.length)) {
           throw new IllegalArgumentException("it has more columns than the first row names");
         }
-        if (!Arrays.stream(cells).allMatch(String::isEmpty)) {
-          Choice choice = choice(cells, at);
-          if (choice.action() == Choice.Action.ERASE) {
-            erased.add(choice.member());
-          } else if (choice.action() == Choice.Action.GRANT && erased.contains(choice.member())) {
-            throw new IllegalArgumentException(
-                "a grant cannot follow its member's erasure in one file; import it afterwards");
-          }
-          out.accept(choice);
-          count++;
+        if (!areEmpty(cells, 0)) {
+          all.add(choice(cells, at));
         }
       }
     } catch (IllegalArgumentException | JsonProcessingException | CharConversionException e) {
       throw new IOException(file + ": row " + row + ": " + e.getMessage(), e);
     }
-    return count;
+    return all;
+  }
+
+  private static boolean areEmpty(String[] cells, int from) {
+    for (int i = from; i < cells.length; i++) {
+      if (!cells[i].isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int[] positions(String[] header) {
@@ -73,7 +71,7 @@ record ChoicesFile(Path file, char separator, Policy policy, MemberIds ids) {
   }
 
   private Choice choice(String[] cells, int[] at) {
-    if (Arrays.stream(at).anyMatch(position -> position >= cells.length)) {
+    if (Ints.max(at) >= cells.length) {
       throw new IllegalArgumentException("it has too few columns");
     }
     String member = cells[at[0]];

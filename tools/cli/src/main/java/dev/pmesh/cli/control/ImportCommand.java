@@ -1,22 +1,14 @@
 package dev.pmesh.cli.control;
 
 import dev.pmesh.cli.Invocation;
-import dev.pmesh.policy.Choice;
-import dev.pmesh.policy.Choices;
-import dev.pmesh.policy.Claims;
-import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.admin.ChoiceImport;
 import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.admin.Outset;
-import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.Position;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,12 +46,9 @@ public final class ImportCommand extends AdminCommand {
 
   @Mixin private MemberIds ids;
 
-  private Choices lastWords = Choices.NONE;
-  private Claims claims = Claims.NONE;
   private long total;
   private long done;
   private long leftOut;
-  private long edition;
 
   @Override
   int run(AdminClient admin) throws IOException {
@@ -73,7 +62,7 @@ public final class ImportCommand extends AdminCommand {
       admin.consent().declareComplete();
       output.note("The members' choices count as complete.");
     }
-    long imported = done - leftOut;
+    long imported = total - leftOut;
     output.result(
         Map.of("imported", imported, "leftOut", leftOut),
         "Choices imported and fenced: " + imported);
@@ -84,20 +73,16 @@ public final class ImportCommand extends AdminCommand {
     Outset began = Invocation.outset();
     ConsentClient consent = admin.consent();
     Position position = consent.position(began);
-    Policy policy = consent.inForce();
-    ChoicesFile choices = new ChoicesFile(file, separator, policy, ids);
-    total = inBatches(choices, all -> true, this::note);
+    ChoiceImport choices = new ChoicesFile(file, separator, admin.policy(), ids).read();
+    total = choices.size();
     var unfinished = new UnfinishedImport(admin.patientRegistry(), file);
-    Outset outset = Outset.at(unfinished.begin(position));
-    // These go first, while the roots still remember who has withdrawn since.
-    Predicate<Choice> lifts =
-        choice ->
-            choice.action() == Choice.Action.GRANT
-                && StampedChoices.isRefused(policy.choices(), choice);
+    Position first = unfinished.begin(position);
     boolean mayBeOlder = unfinished.mayBeOlder();
-    inBatches(choices, lifts, mayBeOlder ? this::leaveOut : some -> commit(consent, some, outset));
-    inBatches(choices, lifts.negate(), some -> commit(consent, some, outset));
-    consent.fence(edition, new FenceNotes(output, "the choices"));
+    // A grant from before all editions lifts no refusal.
+    Outset outset = Outset.at(mayBeOlder ? Position.getDefaultInstance() : first);
+    ConsentClient.Committed committed = consent.load(choices, outset, this::advance);
+    leftOut = committed.leftOut();
+    consent.fence(committed.edition(), new FenceNotes(output, "the choices"));
     unfinished.end();
     if (mayBeOlder && leftOut > 0) {
       output.note(
@@ -108,57 +93,13 @@ public final class ImportCommand extends AdminCommand {
           "Grants left out, as their members may have withdrawn since the import began: "
               + leftOut);
     }
-    if (lastWords.hasErasures()) {
+    if (!choices.erasures().isEmpty()) {
       output.note("No row was deleted. Run 'pmesh consent erase --again' for the erased members'.");
     }
   }
 
-  /** Gives the number of all choices in the file. */
-  private static long inBatches(
-      ChoicesFile choices, Predicate<Choice> wanted, Consumer<List<Choice>> out)
-      throws IOException {
-    List<Choice> pending = new ArrayList<>();
-    long all =
-        choices.read(
-            choice -> {
-              if (wanted.test(choice)) {
-                pending.add(choice);
-              }
-              if (pending.size() == StampedChoices.LARGEST_BATCH) {
-                out.accept(pending);
-                pending.clear();
-              }
-            });
-    if (!pending.isEmpty()) {
-      out.accept(pending);
-    }
-    return all;
-  }
-
-  private void commit(ConsentClient consent, List<Choice> rows, Outset outset) {
-    List<Choice> standing = rows.stream().filter(this::isLastWord).toList();
-    if (!standing.isEmpty()) {
-      ConsentClient.Committed committed = consent.offer(standing, outset);
-      edition = committed.edition();
-      leftOut += committed.leftOut();
-    }
-    done += rows.size();
-    output.progress(done, Math.max(done, total));
-  }
-
-  private void leaveOut(List<Choice> rows) {
-    leftOut += rows.stream().filter(this::isLastWord).count();
-    done += rows.size();
-  }
-
-  private void note(List<Choice> rows) {
-    lastWords = lastWords.with(rows);
-    claims = claims.with(rows);
-  }
-
-  /** Where two ids have one key, the roots get all that they say. */
-  private boolean isLastWord(Choice choice) {
-    return claims.isShared(choice.member())
-        || StampedChoices.isRefused(lastWords, choice) != (choice.action() == Choice.Action.GRANT);
+  private synchronized void advance(long more) {
+    done += more;
+    output.progress(done, total);
   }
 }

@@ -30,12 +30,12 @@ class RepeatedImportTest extends OnALocalCluster {
     String rows =
         file("choices.csv", "member,purpose,choice\n7,ads,grant\n8,ads,grant\n42,ads,grant\n");
 
-    // The first run ends as it shows its progress, after its first batch.
+    // The first run ends as it shows its progress, before its first batch.
     PrintWriter broken =
         new PrintWriter(new StringWriter()) {
           @Override
           public void write(String text, int from, int length) {
-            Preconditions.checkState(!text.contains("1 of 3"), "cut short");
+            Preconditions.checkState(!text.contains("0 of 3"), "cut short");
           }
         };
     assertThat(Pmesh.showingOn(broken, "consent", "import", rows, "--cluster=" + cluster().dir()))

@@ -266,6 +266,7 @@ public abstract class Grantor {
     if (newer.getRevision() > directory.getRevision()) {
       boolean stricter = !newer.getFormats().equals(directory.getFormats());
       directory = newer;
+      shelf.obey(newer.getFormats());
       if (stricter) {
         List.copyOf(sessions).forEach(this::requireFormats);
       }

@@ -337,6 +337,11 @@ public final class Holder {
     return true;
   }
 
+  /** A large update is arriving in pieces, so no grantor is asked for it again just yet. */
+  public void expectUpdate() {
+    nextFetch = clock.getAsLong() + 4 * FETCH_PATIENCE_NANOS;
+  }
+
   /** One grantor at a time is asked, as a whole policy can be large. */
   private void fetchFrom(String grantor) {
     long now = clock.getAsLong();

@@ -2,28 +2,67 @@ package dev.pmesh.protocol.internal.lease;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Format;
+import dev.pmesh.protocol.wire.Formats;
 import dev.pmesh.protocol.wire.PolicyUpdate;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A grantor's last few editions, so that each update is encoded once for all its holders. */
 public final class PolicyShelf {
+  /** The version of {@link Format#CHOICES} that has single keys, pieces and packed imports. */
+  public static final int KEYED_CHOICES = 3;
+
   private static final int VERSIONS_KEPT = 5;
-  private static final int EDITIONS_KEPT = 64;
+  private static final int EDITIONS_KEPT = 1_024;
   private static final long NO_BASE = -1;
 
-  private final NavigableMap<Long, Policy> kept = new TreeMap<>();
-  private final Map<Long, PolicyUpdate> updates = new HashMap<>();
-  private Policy newest = Policy.EMPTY;
+  /** An edition without its choices, which may be large. */
+  private record Kept(Policy rules, Choices.Mark choices) {
+    long version() {
+      return rules.version();
+    }
+  }
 
-  /** A policy in force, as one message. */
+  private final NavigableMap<Long, Kept> kept = new TreeMap<>();
+  private final Map<Long, PolicyUpdate> updates = new HashMap<>();
+  private Policy current = Policy.EMPTY;
+  private boolean keyed;
+
+  /** A policy in force, as one message that every build reads. */
   public static PolicyUpdate pack(Policy policy) {
+    return pack(policy, false);
+  }
+
+  /** The same for a reader that may know {@link #KEYED_CHOICES}. */
+  public static PolicyUpdate pack(Policy policy, boolean keyed) {
     PolicyShelf shelf = new PolicyShelf();
+    shelf.keyed = keyed;
     shelf.add(policy);
     return shelf.whole();
+  }
+
+  /** Whether every process reads {@link #KEYED_CHOICES}. */
+  public static boolean mayKey(Formats inUse) {
+    return FormatsInUse.mayWrite(inUse, Format.CHOICES, KEYED_CHOICES);
+  }
+
+  /** Encoded choices as one string, with no copy. */
+  public static ByteString wrap(List<ByteBuffer> pieces) {
+    return ByteString.copyFrom(pieces.stream().map(UnsafeByteOperations::unsafeWrap).toList());
+  }
+
+  /** Sends choices in the newest format that all holders read. */
+  void obey(Formats inUse) {
+    keyed = mayKey(inUse);
   }
 
   public static Policy unpack(PolicyUpdate whole) {
@@ -31,16 +70,19 @@ public final class PolicyShelf {
   }
 
   long version() {
-    return newest.edition();
+    return current.edition();
   }
 
   void add(Policy policy) {
-    kept.put(policy.edition(), policy);
+    kept.put(policy.edition(), new Kept(policy.compiled(), policy.choices().mark()));
+    boolean newRules = policy.version() != current.version();
     while (kept.size() > EDITIONS_KEPT
-        || kept.values().stream().mapToLong(Policy::version).distinct().count() > VERSIONS_KEPT) {
+        || (newRules
+            && kept.values().stream().mapToLong(one -> one.version()).distinct().count()
+                > VERSIONS_KEPT)) {
       kept.pollFirstEntry();
     }
-    newest = policy;
+    current = policy;
     updates.clear();
   }
 
@@ -49,30 +91,39 @@ public final class PolicyShelf {
    * not have had each. Otherwise the whole policy.
    */
   PolicyUpdate from(long edition) {
-    Map.Entry<Long, Policy> below = kept.floorEntry(edition);
-    Map.Entry<Long, Policy> above = kept.ceilingEntry(edition);
+    Map.Entry<Long, Kept> below = kept.floorEntry(edition);
+    Map.Entry<Long, Kept> above = kept.ceilingEntry(edition);
     if (below == null
         || above == null
         || below.getValue().version() != above.getValue().version()) {
       return whole();
     }
-    return updates.computeIfAbsent(edition, base -> encode(below.getValue()).setBase(base).build());
+    PolicyUpdate delta = updates.computeIfAbsent(edition, base -> delta(base, below.getValue()));
+    return delta != null ? delta : whole();
+  }
+
+  private @Nullable PolicyUpdate delta(long base, Kept from) {
+    Kept newest = kept.lastEntry().getValue();
+    Optional<List<ByteBuffer>> choices =
+        newest.choices() != from.choices()
+            ? current.choices().since(from.choices, keyed)
+            : Optional.of(List.of());
+    return choices.map(some -> encode(from.rules, some).setBase(base).build()).orElse(null);
   }
 
   PolicyUpdate whole() {
-    return updates.computeIfAbsent(NO_BASE, none -> encode(Policy.EMPTY).build());
+    boolean none = current.choices().mark() == Choices.NONE.mark();
+    return updates.computeIfAbsent(
+        NO_BASE,
+        first -> encode(Policy.EMPTY, none ? List.of() : current.choices().encode(keyed)).build());
   }
 
-  private PolicyUpdate.Builder encode(Policy from) {
-    PolicyUpdate.Builder update = PolicyUpdate.newBuilder().setVersion(newest.edition());
-    if (newest.version() != from.version()) {
-      update.setContent(ByteString.copyFrom(newest.deltaFrom(from)));
+  private PolicyUpdate.Builder encode(Policy from, List<ByteBuffer> choices) {
+    PolicyUpdate.Builder update = PolicyUpdate.newBuilder().setVersion(current.edition());
+    if (current.version() != from.version()) {
+      update.setContent(ByteString.copyFrom(current.deltaFrom(from)));
     }
-    if (newest.choices() != from.choices()) {
-      update.setChoices(
-          UnsafeByteOperations.unsafeWrap(newest.choices().deltaFrom(from.choices())));
-    }
-    return update;
+    return update.setChoices(wrap(choices));
   }
 
   /**
@@ -97,6 +148,6 @@ public final class PolicyShelf {
     return (rules.version() == held.version() ? held : rules)
         .inForce(
             update.getVersion(),
-            base.choices().applyDelta(update.getChoices().asReadOnlyByteBuffer()));
+            base.choices().applyDelta(update.getChoices().asReadOnlyByteBufferList()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.link;
 
+import com.google.protobuf.ByteString;
 import dev.pmesh.protocol.internal.lease.Holder;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.wire.LeaseNotice;
@@ -198,8 +199,24 @@ public final class LeaseLine {
   }
 
   private final class Inbox implements StreamObserver<LeaseNotice> {
+    private ByteString pieces = ByteString.EMPTY;
+
     @Override
     public void onNext(LeaseNotice notice) {
+      if (!notice.getPiece().isEmpty()) {
+        pieces = pieces.concat(notice.getPiece());
+        origin.holder.expectUpdate();
+      } else if (notice.hasUpdate() && !pieces.isEmpty()) {
+        LeaseNotice.Builder whole = notice.toBuilder();
+        whole.getUpdateBuilder().setChoices(pieces.concat(notice.getUpdate().getChoices()));
+        pieces = ByteString.EMPTY;
+        take(whole.build());
+      } else {
+        take(notice);
+      }
+    }
+
+    private void take(LeaseNotice notice) {
       answered = true;
       if (!ended.isDone()) {
         origin.holder.receive(id, notice);
