@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -140,6 +141,10 @@ final class CopiedTables {
         schema.prefetch(access, some.getKey(), Lists.transform(part, Enrolled::name));
         for (Enrolled each : part) {
           Table table = schema.find(access, each.schema, each.name).orElse(null);
+          if (table != null && table.id() != each.id) {
+            // It was made anew since the schema met it.
+            table = Iterables.getFirst(schema.fetch(access, each.schema, List.of(each.name)), null);
+          }
           if (table != null) {
             Node node = new Node(table, table.name(), table.subject(policy).orElse(""));
             node.held = each.held;

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Removes the tombstones that erasures have listed. A query which began before an erasure still
@@ -30,6 +31,12 @@ final class ErasedKeys {
       SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
       WHERE datname = current_database() AND relation = ?::regclass
         AND mode = ANY (?::text[])""";
+
+  private static final String WRITERS =
+      """
+      SELECT relation || ' ' || virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
+      WHERE datname = current_database() AND relation IN (SELECT unnest(?::int8[]::oid[]))
+        AND mode = 'RowExclusiveLock'""";
 
   /** The catalog does not show a table that another transaction is making. */
   private static final String COPIERS =
@@ -51,7 +58,6 @@ final class ErasedKeys {
   private static final String TELL_STANDBYS =
       "SELECT setval('pmesh.last_removal', pg_current_xact_id()::text::int8) WHERE ?";
 
-  private static final String WRITING = "{RowExclusiveLock}";
   private static final String READING = "{AccessShareLock,RowShareLock,RowExclusiveLock}";
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
@@ -92,13 +98,15 @@ final class ErasedKeys {
   static List<String> awaitWriters(Connection operator, Collection<Table> tables)
       throws SQLException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    List<String> inUse = new ArrayList<>();
-    for (Table table : tables) {
-      if (!usersEnd(operator, table.relation().sqlName(), WRITING, deadline)) {
-        inUse.add(table.name());
-      }
-    }
-    return inUse;
+    Queries.Work<List<String>> writers = () -> Queries.run(operator, WRITERS, oids(tables));
+    Set<String> going =
+        stillGoing(writers, deadline).stream()
+            .map(writer -> writer.substring(0, writer.indexOf(' ')))
+            .collect(Collectors.toSet());
+    return tables.stream()
+        .filter(table -> going.contains("" + table.oid()))
+        .map(Table::name)
+        .toList();
   }
 
   /**
@@ -122,11 +130,16 @@ final class ErasedKeys {
 
   private static boolean allEnd(Queries.Work<List<String>> transactions, long deadline)
       throws SQLException {
+    return stillGoing(transactions, deadline).isEmpty();
+  }
+
+  private static Set<String> stillGoing(Queries.Work<List<String>> transactions, long deadline)
+      throws SQLException {
     Set<String> earlier = new HashSet<>(transactions.run());
     while (!earlier.isEmpty() && System.nanoTime() - deadline < 0) {
       Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
       earlier.retainAll(transactions.run());
     }
-    return earlier.isEmpty();
+    return earlier;
   }
 }

@@ -1,7 +1,9 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.spi.Registry;
@@ -40,6 +42,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +54,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -77,11 +81,17 @@ public final class Erasure {
       SELECT id FROM pmesh.tables JOIN unnest(?::int[], ?::text[]) given (id, col) USING (id)
       WHERE listed_late OR member_column IS DISTINCT FROM col OR id IN (SELECT id FROM pmesh.unswept())""";
 
-  /** No index has them all. The first test is the cheaper one. */
+  /**
+   * No index has the numbers and UUIDs that are not written plainly. The cheap tests come first.
+   */
   private static final String SPELLINGS =
       """
       SELECT DISTINCT id FROM (SELECT %s::text COLLATE "C" FROM %s) r (id)
-      WHERE CASE WHEN strpos(lower(id), ?) > 0 THEN pmesh.member(id) = ? END""";
+      WHERE CASE WHEN strpos(lower(id), ?) > 0 AND id ~ '^[+0].|^-0|[.]0+$|^[-0-9A-Fa-f]{32,36}$'
+        AND id !~ '^[0-9a-f]{8}-[-0-9a-f]{27}$' THEN pmesh.member(id) = ANY (?::int8[]) END""";
+
+  private static final String WITH_TOMBSTONES =
+      "SELECT id FROM unnest(?::int[]) id WHERE EXISTS (SELECT FROM pmesh.tombstones WHERE tbl = id)";
 
   /** A number's digits, or the first of a UUID. */
   private static final Pattern IN_EACH_SPELLING =
@@ -98,6 +108,11 @@ public final class Erasure {
 
   /** A sentence for each table that may have a member's data in other rows than hers. */
   private final List<String> gaps = new ArrayList<>();
+
+  /** Those of the last set of ids that a column of each type can hold. */
+  private final Map<KeyType, String[]> fitting = new EnumMap<>(KeyType.class);
+
+  private Set<String> fitted = Set.of();
 
   /** Some rows may be left. All the others are erased, and that is committed. */
   public static final class IncompleteException extends SQLException {
@@ -138,19 +153,34 @@ public final class Erasure {
     this.operator = operator;
     this.policy = policy;
     Access access = Access.on(operator);
-    this.schema = new Schema(Installation.read(access));
-    this.listed = ListedTables.find(access, schema, policy);
-    findCopies();
+    var first =
+        Rereading.untilSteady(
+            operator,
+            () -> {
+              Schema now = new Schema(Installation.read(access));
+              return Map.entry(now, ListedTables.find(access, now, policy));
+            });
+    this.schema = first.getKey();
+    this.listed = first.getValue();
+    findCopies(true);
   }
 
-  private void findCopies() throws SQLException {
+  /** {@code reuse} saves reading the shapes of the tables that are still there a second time. */
+  private void findCopies(boolean reuse) throws SQLException {
     tables.clear();
     gaps.clear();
     tables.putAll(listed.tables());
     if (CopiedTables.knowsMembers(policy)) {
       Access access = Access.on(operator);
       // Tables may have been dropped, and made anew, since the last look.
-      CopiedTables copies = new CopiedTables(access, new Schema(Installation.read(access)), policy);
+      CopiedTables copies =
+          Rereading.untilSteady(
+              operator,
+              () -> {
+                Installation now = Installation.read(access);
+                boolean same = reuse && now.stamp().equals(schema.stamp());
+                return new CopiedTables(access, same ? schema : new Schema(now), policy);
+              });
       Set<Long> known = tables.keySet().stream().map(Table::oid).collect(Collectors.toSet());
       tables.putAll(Maps.filterKeys(copies.searchable(), table -> !known.contains(table.oid())));
       for (Map.Entry<Table, String> gap : copies.gaps().entrySet()) {
@@ -221,7 +251,7 @@ public final class Erasure {
   /** The number of a member's rows in each table that has any. */
   public Map<String, Long> count(String member) throws SQLException {
     Map<String, Long> counts = new TreeMap<>();
-    asOperator(() -> count(spellings(member, true)))
+    countApart(tables.keySet(), spellings(List.of(member)).own)
         .forEach((table, rows) -> counts.put(table.name(), rows));
     return counts;
   }
@@ -231,11 +261,17 @@ public final class Erasure {
    * may be other members', so {@link #erase} leaves their rows.
    */
   public Set<String> lookalikes(String member) throws SQLException {
-    return asOperator(() -> spellings(member, false));
+    return spellings(List.of(member)).others;
+  }
+
+  /** How many tables it searches. */
+  public int searched() {
+    return tables.size();
   }
 
   /**
-   * Erases a member, in one transaction. Cascades and triggers run as for any delete.
+   * Erases a member, in one transaction unless there are hundreds of tables. Cascades and triggers
+   * run as for any delete.
    *
    * @param who takes the decision, for the audit
    * @param audit makes a record durable, or throws
@@ -245,9 +281,27 @@ public final class Erasure {
   @CanIgnoreReturnValue
   public Map<String, Long> erase(String member, String who, Consumer<AuditEvent> audit)
       throws SQLException {
-    list(new long[] {Members.refusalKey(member)}, new String[0]);
+    return erase(List.of(member), who, records -> records.forEach(audit), id -> {});
+  }
+
+  /**
+   * The same for many members, at little more than the cost of one.
+   *
+   * @param audit makes some records durable, or throws
+   * @param onLookalike is told of their {@link #lookalikes}
+   */
+  @CanIgnoreReturnValue
+  public Map<String, Long> erase(
+      Collection<String> members,
+      String who,
+      Consumer<List<AuditEvent>> audit,
+      Consumer<String> onLookalike)
+      throws SQLException {
+    list(members.stream().mapToLong(Members::refusalKey).toArray(), new String[0]);
     List<String> written = ErasedKeys.awaitWriters(operator, listed.tables().keySet());
-    Outcome outcome = eraseWithLateCopies(asOperator(() -> spellings(member, true)), who, audit);
+    Spellings ids = spellings(members);
+    ids.others.forEach(onLookalike);
+    Outcome outcome = eraseWithLateCopies(ids.own, who, audit);
     tables.keySet().stream()
         .filter(table -> written.contains(table.name()))
         .forEach(
@@ -266,17 +320,17 @@ public final class Erasure {
   }
 
   /** A copy that began before the rows went may end afterwards, and be copied in its turn. */
-  private Outcome eraseWithLateCopies(Set<String> ids, String who, Consumer<AuditEvent> audit)
+  private Outcome eraseWithLateCopies(Set<String> ids, String who, Consumer<List<AuditEvent>> audit)
       throws SQLException {
     Outcome all = erase(ids, who, audit);
     for (int round = 0; round < ROUNDS; round++) {
       if (!ErasedKeys.awaitCopies(operator, tables.keySet(), listed.tables().keySet())) {
         break;
       }
-      findCopies();
+      findCopies(tables.size() > ErasureGroups.TABLES_AT_ONCE);
       Set<String> failed = all.left.keySet().stream().map(Table::name).collect(Collectors.toSet());
       Set<Table> copies = Sets.difference(tables.keySet(), listed.tables().keySet());
-      Set<Table> late = asOperator(copies, () -> count(copies, ids)).keySet();
+      Set<Table> late = countApart(copies, ids).keySet();
       if (late.stream().map(Table::name).allMatch(failed::contains)) {
         Copies.prune(Access.on(operator));
         return all;
@@ -323,10 +377,10 @@ public final class Erasure {
     if (!policy.choices().hasErasures()) {
       return Map.of();
     }
-    return finish(sweep(who, audit), false);
+    return finish(sweep(who, records -> records.forEach(audit)), false);
   }
 
-  private Outcome sweep(String who, Consumer<AuditEvent> audit) throws SQLException {
+  private Outcome sweep(String who, Consumer<List<AuditEvent>> audit) throws SQLException {
     list(policy.choices().erased().toArray(), columns());
     return Sweeps.run(
         Access.on(operator),
@@ -346,7 +400,11 @@ public final class Erasure {
   }
 
   private static int[] ids(Map<Table, Whose> some) {
-    return some.keySet().stream().mapToInt(Table::id).toArray();
+    return ids(some.keySet());
+  }
+
+  private static int[] ids(Set<Table> some) {
+    return some.stream().mapToInt(Table::id).toArray();
   }
 
   private String[] columns() {
@@ -387,29 +445,73 @@ public final class Erasure {
     return ids;
   }
 
-  private Outcome erase(Set<String> ids, String who, Consumer<AuditEvent> audit)
+  private Outcome erase(Set<String> ids, String who, Consumer<List<AuditEvent>> audit)
+      throws SQLException {
+    Schema now = new Schema(Installation.read(Access.on(operator)));
+    List<Set<Table>> groups =
+        ErasureGroups.of(operator, tables.keySet(), table -> written(now, table));
+    Outcome all = new Outcome(new TreeMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+    for (Set<Table> group : groups) {
+      try {
+        Outcome some = erase(group, ids, who, audit);
+        some.erased.forEach((table, rows) -> all.erased.merge(table, rows, Long::sum));
+        all.left.putAll(some.left);
+      } catch (SQLException e) {
+        if (groups.size() == 1 || operator.isClosed()) {
+          throw e;
+        }
+        group.forEach(table -> all.left.putIfAbsent(table, "its transaction failed"));
+        all.others.add(String.valueOf(e.getMessage()));
+      }
+    }
+    return all;
+  }
+
+  private Collection<Table> written(Schema in, Table emptied) throws SQLException {
+    try {
+      return effects(in, Set.of(emptied)).written().keySet();
+    } catch (UntraceableException e) {
+      // Then nothing is deleted from it.
+      return Set.of();
+    }
+  }
+
+  private Outcome erase(
+      Set<Table> group, Set<String> ids, String who, Consumer<List<AuditEvent>> audit)
       throws SQLException {
     return asOperator(
+        group,
         () -> {
           Queries.run(
-              operator, "SELECT set_config('pmesh.erasing', ?::int[]::text, true)", ids(tables));
+              operator, "SELECT set_config('pmesh.erasing', ?::int[]::text, true)", ids(group));
           Outcome outcome = new Outcome(new TreeMap<>(), new LinkedHashMap<>(), new ArrayList<>());
-          Map<Table, Long> counts = count(ids);
+          Map<Table, Long> counts = count(group, ids);
+          Set<String> buried = Set.copyOf(Queries.run(operator, WITH_TOMBSTONES, ids(group)));
           for (int round = 0; round < ROUNDS; round++) {
-            for (Table table : round == 0 ? tables.keySet() : counts.keySet()) {
-              List<String> labels = forget(table, ids);
+            List<AuditEvent> records = new ArrayList<>();
+            for (Table table : group) {
+              boolean due =
+                  counts.containsKey(table) || (round == 0 && buried.contains("" + table.id()));
+              List<String> labels = due ? forget(table, ids) : List.of();
               if (!labels.isEmpty()) {
-                audit.accept(record(table, labels, who, counts.getOrDefault(table, 1L)));
+                records.add(record(table, labels, who, counts.getOrDefault(table, 1L)));
               }
             }
-            for (Table table : counts.keySet()) {
-              refusal(table).ifPresent(why -> outcome.left.put(table, why));
+            if (!records.isEmpty()) {
+              audit.accept(records);
             }
+            // An earlier delete's triggers may have changed the stamp.
+            Schema now = schemaWith(counts.keySet());
+            for (Table table : counts.keySet()) {
+              refusal(now, table).ifPresent(why -> outcome.left.put(table, why));
+            }
+            boolean spreads = setsOff(now, counts.keySet());
             Map<String, Long> gone =
-                delete(Sets.difference(counts.keySet(), outcome.left.keySet()), ids);
+                delete(now, Sets.difference(counts.keySet(), outcome.left.keySet()), ids);
             gone.forEach((table, rows) -> outcome.erased.merge(table, rows, Long::sum));
             Map<Table, Long> before = counts;
-            counts = count(ids);
+            // Only a trigger or a cascade brings rows to a table that had none.
+            counts = count(spreads ? group : before.keySet(), ids);
             for (Table table : Sets.difference(before.keySet(), counts.keySet())) {
               // A trigger has deleted the others.
               outcome.erased.merge(
@@ -452,7 +554,8 @@ public final class Erasure {
   }
 
   /** Gives the number of rows that went, for each table that lost any. */
-  private Map<String, Long> delete(Set<Table> from, Set<String> ids) throws SQLException {
+  private Map<String, Long> delete(Schema now, Set<Table> from, Set<String> ids)
+      throws SQLException {
     if (from.isEmpty()) {
       return Map.of();
     }
@@ -463,7 +566,7 @@ public final class Erasure {
       deletes.add("d" + i + " AS (DELETE" + rowsOf(emptied.get(i)) + " RETURNING 1)");
       counts.add("SELECT " + i + ", count(*) FROM d" + i + " HAVING count(*) > 0");
     }
-    declare(from);
+    declare(now, from);
     // As one statement, foreign keys between these rows need no order.
     List<Map.Entry<String, Long>> gone =
         Queries.list(
@@ -475,8 +578,18 @@ public final class Erasure {
     return ImmutableMap.copyOf(gone);
   }
 
-  private Map<Table, Long> count(Set<String> ids) throws SQLException {
-    return count(tables.keySet(), ids);
+  /** In transactions of their own. */
+  private Map<Table, Long> countApart(Set<Table> some, Set<String> ids) throws SQLException {
+    Map<Table, Long> counts = new LinkedHashMap<>();
+    for (Set<Table> few : apart(some)) {
+      counts.putAll(asOperator(few, () -> count(few, ids)));
+    }
+    return counts;
+  }
+
+  private static List<Set<Table>> apart(Collection<Table> all) {
+    return Lists.transform(
+        Lists.partition(List.copyOf(all), ErasureGroups.TABLES_AT_ONCE), LinkedHashSet::new);
   }
 
   private Map<Table, Long> count(Set<Table> some, Set<String> ids) throws SQLException {
@@ -514,22 +627,42 @@ public final class Erasure {
   }
 
   /** Why a delete's effects cannot be labelled. */
-  private Optional<String> refusal(Table table) throws SQLException {
+  private Optional<String> refusal(Schema now, Table table) throws SQLException {
     try {
-      var unused = effects(Set.of(table));
+      var unused = effects(now, Set.of(table));
       return Optional.empty();
     } catch (UntraceableException e) {
       return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 
-  private Effects effects(Set<Table> emptied) throws SQLException {
-    Analyzer noViews = new Analyzer((in, name) -> Optional.empty());
+  private boolean setsOff(Schema now, Set<Table> emptied) throws SQLException {
+    for (Table table : emptied) {
+      if (now.find(Access.on(operator), table.relation().schema(), table.relation().name())
+          .map(Table::setsOff)
+          .orElse(true)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Schema schemaWith(Set<Table> wanted) throws SQLException {
     Access access = Access.on(operator);
-    // An earlier delete's triggers may have changed the stamp.
-    Effects effects =
-        new Effects(new Schema(Installation.read(access)), access, noViews, table -> {})
-            .pastRowSecurity();
+    Schema now = new Schema(Installation.read(access));
+    for (var some :
+        Multimaps.index(wanted, table -> table.relation().schema()).asMap().entrySet()) {
+      now.prefetch(
+          access,
+          some.getKey(),
+          some.getValue().stream().map(table -> table.relation().name()).toList());
+    }
+    return now;
+  }
+
+  private Effects effects(Schema now, Set<Table> emptied) throws SQLException {
+    Analyzer noViews = new Analyzer((in, name) -> Optional.empty());
+    Effects effects = new Effects(now, Access.on(operator), noViews, table -> {}).pastRowSecurity();
     for (Table table : emptied) {
       if (table.relation().unwritable() != null) {
         throw UntraceableException.unsupported(
@@ -541,8 +674,8 @@ public final class Erasure {
   }
 
   /** A trigger may copy what it deletes, so a table that one writes gets all that it could read. */
-  private void declare(Set<Table> emptied) throws SQLException {
-    Effects effects = effects(emptied);
+  private void declare(Schema now, Set<Table> emptied) throws SQLException {
+    Effects effects = effects(now, emptied);
     Map<String, Label> labels = new TreeMap<>();
     emptied.forEach(table -> labels.put(table.name(), Label.PUBLIC));
     Label read = Label.PUBLIC;
@@ -582,38 +715,63 @@ public final class Erasure {
   }
 
   private Object fitting(Table table, Set<String> ids) {
-    return ids.stream().filter(whose(table)::isId).toArray(String[]::new);
+    Whose whose = whose(table);
+    if (fitted != ids) {
+      fitted = ids;
+      fitting.clear();
+    }
+    return fitting.computeIfAbsent(
+        whose.type(), first -> ids.stream().filter(whose::isId).toArray(String[]::new));
   }
 
   private Whose whose(Table table) {
     return Objects.requireNonNull(tables.get(table));
   }
 
-  /** The ids that have a member's key, or else the others in use that are the same number. */
-  private Set<String> spellings(String member, boolean own) throws SQLException {
-    long key = Members.refusalKey(member);
-    String plain = Members.plain(member);
-    Set<String> ids = new TreeSet<>(Set.of(member));
-    if (own || !count(Set.of(plain)).isEmpty()) {
-      ids.add(plain);
-    }
-    Matcher common = IN_EACH_SPELLING.matcher(plain);
-    for (Table table : common.matches() ? tables.keySet() : Set.<Table>of()) {
-      if (whose(table).type() == KeyType.TEXT || whose(table).type() == KeyType.CHAR) {
-        String query =
-            SPELLINGS.formatted(Sql.quote(whose(table).column()), table.relation().sqlName());
-        ids.addAll(Queries.run(operator, query, common.group(1), Members.key(plain)));
-      }
-    }
-    ids.removeIf(
-        id ->
-            (Members.isId(member) ? Members.isId(id) && Members.key(id) == key : id.equals(member))
-                != own);
-    return ids;
-  }
+  /** The ids that have some members' keys, and the others in use that are the same numbers. */
+  private record Spellings(Set<String> own, Set<String> others) {}
 
-  private <T> T asOperator(Queries.Work<T> work) throws SQLException {
-    return asOperator(tables.keySet(), work);
+  private Spellings spellings(Collection<String> members) throws SQLException {
+    Set<Long> keys =
+        members.stream().filter(Members::isId).map(Members::key).collect(Collectors.toSet());
+    Set<String> given = Set.copyOf(members);
+    Predicate<String> isOwn =
+        id -> given.contains(id) || (Members.isId(id) && keys.contains(Members.key(id)));
+    Set<String> found = new TreeSet<>(members);
+    List<String> plain = members.stream().map(Members::plain).distinct().toList();
+    plain.stream().filter(isOwn).forEach(found::add);
+    Set<String> unpadded = plain.stream().filter(isOwn.negate()).collect(Collectors.toSet());
+    List<Matcher> spelt =
+        plain.stream().map(IN_EACH_SPELLING::matcher).filter(Matcher::matches).toList();
+    String common = spelt.size() == 1 ? spelt.get(0).group(1) : "";
+    long[] wanted = spelt.stream().mapToLong(id -> Members.key(id.group())).toArray();
+    Predicate<Table> hasTexts =
+        table ->
+            !spelt.isEmpty() && Set.of(KeyType.TEXT, KeyType.CHAR).contains(whose(table).type());
+    for (Set<Table> few :
+        apart(
+            unpadded.isEmpty() ? Sets.filter(tables.keySet(), hasTexts::test) : tables.keySet())) {
+      var unused =
+          asOperator(
+              few,
+              () -> {
+                for (Table table : few) {
+                  String column = Sql.quote(whose(table).column());
+                  if (hasTexts.test(table)) {
+                    String query = SPELLINGS.formatted(column, table.relation().sqlName());
+                    found.addAll(Queries.run(operator, query, common, wanted));
+                  }
+                  if (!unpadded.isEmpty()) {
+                    String query = "SELECT DISTINCT r." + column + "::text" + rowsOf(table);
+                    found.addAll(Queries.run(operator, query, fitting(table, unpadded)));
+                  }
+                }
+                return found;
+              });
+    }
+    return new Spellings(
+        new TreeSet<>(Sets.filter(found, isOwn::test)),
+        new TreeSet<>(Sets.filter(found, isOwn.negate()::test)));
   }
 
   /** In a transaction that sees every row of some tables, whatever row security they have. */

@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import dev.pmesh.jdbc.internal.guard.plan.Whose;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Schema;
@@ -47,6 +49,11 @@ record ListedTables(Map<Table, Whose> tables, List<String> problems) {
       String column = Whose.named(policy, known.getValue());
       if (!column.equals(Consent.NONE)) {
         columns.putIfAbsent(known.getKey(), column);
+      }
+    }
+    for (var some : Multimaps.asMap(Multimaps.index(columns.keySet(), Store::schema)).entrySet()) {
+      for (List<Store> few : Lists.partition(some.getValue(), ErasureGroups.TABLES_AT_ONCE)) {
+        schema.prefetch(access, some.getKey(), Lists.transform(few, Store::name));
       }
     }
     ListedTables found = new ListedTables(new LinkedHashMap<>(), new ArrayList<>());

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +80,44 @@ class ErasureTest extends OnOwnDatabase {
         .hasMessageStartingWith(obstacle.replaceAll("(?s).*-- ", "") + " ");
 
     assertThat(site.ask("matcher", "SELECT id FROM members").rows()).containsOnly("1", "3");
+  }
+
+  /** Each table's partner lies in another transaction's share. */
+  @Test
+  void manyMembersGoFromMoreTablesThanATransactionLocks() throws SQLException {
+    int last = ErasureGroups.TABLES_AT_ONCE + 10;
+    StringBuilder tables = new StringBuilder(HERS);
+    for (int i = 0; i <= last; i++) {
+      String refers = i == last ? " REFERENCES t_hers_1" : "";
+      tables.append(
+          "CREATE TABLE t_hers_%d (id int PRIMARY KEY%s); INSERT INTO t_hers_%1$d VALUES (1), (2), (3);"
+              .formatted(i, refers));
+    }
+    create(
+        tables
+            + """
+            CREATE TABLE t_hers_texts (id) AS VALUES ('1'), ('2'), ('3'), ('03');
+            CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS
+              'BEGIN INSERT INTO t_hers (id, body) VALUES (OLD.id, ''copy''); RETURN OLD; END';
+            CREATE TRIGGER keep AFTER DELETE ON t_hers_%d FOR EACH ROW EXECUTE FUNCTION keep()"""
+                .formatted(last - 1));
+    List.of("2", "3").forEach(site.mesh::erase);
+    List<AuditEvent> records = new ArrayList<>();
+    List<String> lookalikes = new ArrayList<>();
+
+    Map<String, Long> erased;
+    try (Connection operator = site.operator()) {
+      erased =
+          new Erasure(operator, site.mesh.enforcer("app").gate().policy())
+              .erase(List.of("2", "3"), "ops", records::addAll, lookalikes::add);
+    }
+
+    assertThat(erased).hasSize(last + 4).containsEntry("t_hers", 3L).containsEntry("t_hers_1", 2L);
+    assertThat(records).map(AuditEvent::source).containsAll(erased.keySet());
+    assertThat(lookalikes).containsExactly("03");
+    assertThat(asSuperuser("SELECT id FROM t_hers UNION SELECT id FROM t_hers_1"))
+        .containsExactly("1");
+    assertThat(asSuperuser("SELECT id FROM t_hers_texts")).containsOnly("1", "03");
   }
 
   @Test

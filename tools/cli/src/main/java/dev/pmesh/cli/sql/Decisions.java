@@ -54,9 +54,14 @@ final class Decisions implements AutoCloseable {
 
   /** Returns once it is durable. */
   void record(AuditEvent event) {
+    recordAll(List.of(event));
+  }
+
+  /** Returns once all are durable. */
+  void recordAll(List<AuditEvent> events) {
     List<Cell> cells = admin.cells();
     try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
-      recorded.add(audit.append(event).join());
+      events.stream().map(audit::append).toList().forEach(id -> recorded.add(id.join()));
     }
   }
 

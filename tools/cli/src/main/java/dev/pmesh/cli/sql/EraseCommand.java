@@ -7,6 +7,11 @@ import dev.pmesh.cli.control.FenceNotes;
 import dev.pmesh.cli.control.MemberIds;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.admin.ConsentClient;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,18 +26,23 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "erase",
     description = {
-      "Withdraw every purpose for a member, and delete the member's rows and tombstones.",
+      "Withdraw every purpose for members, and delete their rows and tombstones.",
       "If it fails halfway, run it again."
     })
 public final class EraseCommand implements Subcommand {
   static final class Whom {
-    @Parameters(paramLabel = "MEMBER", description = "A number, a UUID or a text.")
-    @Nullable String member;
+    @Parameters(paramLabel = "MEMBER", arity = "1..*", description = "A number, a UUID or a text.")
+    List<String> members = new ArrayList<>();
+
+    @Option(
+        names = "--file",
+        paramLabel = "FILE",
+        description = "In place of those: one id on each line, in UTF-8, with no heading.")
+    @Nullable Path file;
 
     @Option(
         names = "--again",
-        description =
-            "In place of one member: all who are erased, as after a restore. Reads every row.")
+        description = "In place of those: all who are erased, as after a restore. Reads every row.")
     boolean again;
   }
 
@@ -45,15 +55,15 @@ public final class EraseCommand implements Subcommand {
   @Mixin private Output output;
 
   @Override
-  public Integer call() {
-    String member = whom.member;
-    Choice erasure = member == null ? null : ids.reading().erase(member);
+  public Integer call() throws IOException {
+    List<String> members = whom.file == null ? whom.members : read(whom.file);
+    List<Choice> erasures = members.stream().map(ids.reading()::erase).toList();
     Set<String> lookalikes = new TreeSet<>();
     MembersRows.Found erased;
     try (Decisions admin = new Decisions(control)) {
       ConsentClient consent = admin.consent();
-      if (erasure != null) {
-        consent.fence(consent.commit(List.of(erasure)), new FenceNotes(output, "the erasure"));
+      if (!whom.again) {
+        consent.fence(consent.commit(erasures), new FenceNotes(output, "the erasure"));
       }
       erased =
           databases.visit(
@@ -61,15 +71,14 @@ public final class EraseCommand implements Subcommand {
               admin.registry(),
               consent.inForce(),
               rows -> {
-                if (member == null) {
+                if (whom.again) {
                   return rows.repeat(admin.who(), admin::record);
                 }
-                lookalikes.addAll(rows.lookalikes(member));
-                var hers = rows.erase(member, admin.who(), admin::record);
+                var theirs = rows.erase(members, admin.who(), admin::recordAll, lookalikes::add);
                 if (rows.isBehind()) {
                   rows.repeat(admin.who(), admin::record);
                 }
-                return hers;
+                return theirs;
               });
     }
     lookalikes.forEach(
@@ -78,7 +87,33 @@ public final class EraseCommand implements Subcommand {
                 .problems()
                 .add("some have the id " + id + ": erase that too if it is the same member's"));
     erased.problems().forEach(problem -> output.note("pmesh: rows may be left: " + problem));
+    erased.receipts().forEach(receipt -> output.note(receipt.describe()));
     output.result(erased, "Rows erased: " + erased.describe());
     return erased.problems().isEmpty() ? OK : FAILED;
+  }
+
+  /** The whole file is checked before anybody is erased. */
+  private List<String> read(Path file) throws IOException {
+    List<String> lines;
+    try {
+      lines =
+          Files.readString(file).replaceFirst("^\uFEFF", "").lines().map(String::strip).toList();
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + ": is not in UTF-8", e);
+    }
+    for (int line = 0; line < lines.size(); line++) {
+      try {
+        if (!lines.get(line).isEmpty()) {
+          var unused = ids.reading().erase(lines.get(line));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IOException(file + ": line " + (line + 1) + ": " + e.getMessage(), e);
+      }
+    }
+    List<String> members = lines.stream().filter(id -> !id.isEmpty()).distinct().toList();
+    if (members.isEmpty()) {
+      throw new IOException(file + ": names no member");
+    }
+    return members;
   }
 }

@@ -12,6 +12,8 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Option;
 
 /** A mixin for commands that look for members' rows in every database. */
 public final class MembersRows {
+  private static final int TABLES_NAMED = 100;
+
   private static final String NONE_GIVEN =
       "no database was looked at; name each with --database or --url";
 
@@ -32,10 +36,32 @@ public final class MembersRows {
     Map<String, Long> in(Erasure database) throws SQLException;
   }
 
+  /**
+   * What a visit did in one database.
+   *
+   * @param tables how many it searched
+   * @param complete whether no table there may have more
+   * @param ended when, in ISO 8601
+   */
+  public record Receipt(
+      String database, int tables, Map<String, Long> rows, boolean complete, String ended) {
+    String describe() {
+      return "%s: %d rows in %d of %d tables, %s at %s"
+          .formatted(
+              Output.printable(database),
+              rows.values().stream().mapToLong(Long::longValue).sum(),
+              rows.size(),
+              tables,
+              complete ? "complete" : "incomplete",
+              ended);
+    }
+  }
+
   /** The sums over all databases, and why they may lack some. */
-  public record Found(Map<String, Long> rows, List<String> problems) {
-    private void add(Map<String, Long> more) {
-      more.forEach((table, count) -> rows.merge(table, count, Long::sum));
+  public record Found(Map<String, Long> rows, List<String> problems, List<Receipt> receipts) {
+    private void add(Receipt receipt) {
+      receipts.add(receipt);
+      receipt.rows.forEach((table, count) -> rows.merge(table, count, Long::sum));
     }
 
     /** Whether a database that was meant to be searched may have more. */
@@ -46,10 +72,13 @@ public final class MembersRows {
     public String describe() {
       return rows.isEmpty()
           ? "none"
-          : Output.printable(
-              rows.entrySet().stream()
-                  .map(table -> table.getValue() + " in " + table.getKey())
-                  .collect(Collectors.joining(", ")));
+          : rows.size() > TABLES_NAMED
+              ? "%d in %d tables, which --json lists"
+                  .formatted(rows.values().stream().mapToLong(Long::longValue).sum(), rows.size())
+              : Output.printable(
+                  rows.entrySet().stream()
+                      .map(table -> table.getValue() + " in " + table.getKey())
+                      .collect(Collectors.joining(", ")));
     }
   }
 
@@ -63,7 +92,7 @@ public final class MembersRows {
 
   /** One database that fails keeps no other from its visit. */
   public Found visit(ControlOptions control, Registry registry, Policy policy, Visit visit) {
-    Found found = new Found(new TreeMap<>(), new ArrayList<>());
+    Found found = new Found(new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
     List<String> all = databases.given();
     if (all.isEmpty() && control.local()) {
       all = Databases.local(control);
@@ -79,19 +108,27 @@ public final class MembersRows {
                   operator != null
                       ? Credentials.load(operator)
                       : control.credentials(Role.OPERATOR));
+      int problems = found.problems.size();
+      int tables = 0;
+      Map<String, Long> rows = Map.of();
       try (Connection primary = new ShardCheck(source, registry).primary().getConnection()) {
         Erasure erasure = new Erasure(primary, policy, registry);
         unvisited.remove(erasure.database());
-        found.add(visit.in(erasure));
+        tables = erasure.searched();
+        rows = visit.in(erasure);
         erasure
             .unsearched()
             .forEach(why -> found.problems.add(Databases.name(database) + ": " + why));
       } catch (SQLException e) {
         if (e instanceof Erasure.IncompleteException partly) {
-          found.add(partly.erased());
+          rows = partly.erased();
         }
         found.problems.add(Databases.name(database) + ": " + e.getMessage());
       }
+      String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+      found.add(
+          new Receipt(
+              Databases.name(database), tables, rows, found.problems.size() == problems, now));
     }
     for (Qualifier database : all.isEmpty() ? Set.<Qualifier>of() : unvisited) {
       found.problems.add(

@@ -99,7 +99,10 @@ class ConsentCommandsTest extends OnALocalCluster {
                     .contains("not allowed, by choice", "withdraw ads as 0042"));
 
     assertThat(pmesh(1, "consent", "erase", "02")).contains("some have the id 2", "erased: none");
-    assertThat(pmesh(0, "consent", "erase", "2")).contains("Rows erased: 1 in members");
+    assertThat(pmesh(1, "consent", "erase", "--file", file("bad.txt", "1\n4,000\n")))
+        .contains("bad.txt: line 2");
+    assertThat(pmesh(0, "consent", "erase", "--file", file("ids.txt", "\uFEFF2\r\n\r\n77\r\n")))
+        .contains("Rows erased: 1 in members", ": 1 rows in 1 of 1 tables, complete at 2");
     assertThat(scan("app")).containsExactly(1, 3, 4);
     assertThat(pmesh(0, "consent", "show", "2", "--json"))
         .contains("\"erased\":true", "\"rows\":{}");
