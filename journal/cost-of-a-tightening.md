@@ -54,7 +54,26 @@ I considered a cache inside each section, keyed by the question. The topics depe
 ## What is left
 
 - **The text.** 34 of the 37 ms are spent on 2.5 MB that travel, are compared, hashed and compressed. In a profile of the old compiler, the YAML library had 28%, mostly for blank lines and the stretches' ends, and finding the stretches 21%.
-  Only a request that carries an edit, and a log that stores one, would end that. Both are changes of format. So is a fingerprint made of the sections' hashes.
+  Only a request that carries an edit, and a log that stores one, would end that. Both are changes of format, and [came later](#the-text-as-an-edit). So is a fingerprint made of the sections' hashes.
 - **A change to a destination or source** drops the catalog: 2 ms in each service, and with topics one more scan at the root, est. 15 ms. One that adds to a source also searches for [earlier copies](earlier-copies.md).
 - **The fleet's 394 ms are not explained by CPU.** The old steps add up to about 100 ms. The rest is probably the text's way through TLS and the tunnel, waits for cores, and some ten round trips in a row, three of them pings.
   That is inferred. The time from apply to fence was not measured again, so the goal of 250 ms is not shown. `control.FenceBenchmark --tables 25000 --shape TIDEWELL --warm-up 1 --changes 29` on a quiet machine is the next step.
+
+## The text as an edit
+
+A client now keeps the last text that it committed, and sends the next as splices with a CRC-32C. It also assumes that nobody has committed since, which saves a read of the whole history. The root keeps the current text, and the log stores the same kind of edit, with a whole text every 64 versions.
+So 2.5 MB to the root and 127 KB in the log become under 1 KB each, and nothing is compressed.
+
+A method of its own would have been plainer. The edit is a field of `Commit`, with a rollback to version -1 as the change, which an earlier root answers with `NOT_FOUND`. That is also how a root asks for the whole.
+Hashes of chunks would serve a command that runs once as well, for one more round trip. They were not built: such a command spends over a second on its JVM.
+
+In a running root on a crowded machine, a commit's thread then took this CPU time, with 25,000 tables:
+
+| Step, ms | First tightening | The next eight |
+| --- | --- | --- |
+| Rebuilding the text, and the edit to store | 17 | 1 to 4 |
+| Compiling | 26 | 17 to 27 |
+| All else | 25 | 1 to 3 |
+
+**So compiling still follows the text's size,** as the compiler looks for its stretches and parses blank lines. It could take the splices themselves.
+`FenceBenchmark --tables 25000 --shape TIDEWELL --warm-up 1 --changes 29 --enforcers 200` had a median of 184 ms and a p99 of 302, once, on ten cores of a machine with a load of 119. Its first tightening took 763 ms. The code before was not timed beside it.
