@@ -70,6 +70,7 @@ public final class Choices {
   }
 
   /** The keys that a set gains, and those that it loses. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Edit(long[] added, long[] removed) {
     static Edit of(long[] keys, boolean adds) {
       return adds ? new Edit(keys, MemberSet.NO_KEYS) : new Edit(MemberSet.NO_KEYS, keys);

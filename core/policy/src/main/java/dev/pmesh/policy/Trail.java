@@ -23,6 +23,7 @@ final class Trail {
   private static final int MOST_KEYS = 20_000;
 
   /** Some keys of one set, and some whole leaves. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Touched(long[] keys, BitSet places) {
     static Touched of(long[] added, long[] removed, BitSet places) {
       long[] keys = Arrays.copyOf(added, added.length + removed.length);

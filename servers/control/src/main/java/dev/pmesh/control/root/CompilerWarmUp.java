@@ -5,6 +5,9 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.policy.PolicyException;
+import dev.pmesh.policy.internal.review.TopicAccess;
+import dev.pmesh.protocol.internal.link.TextEdits;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -56,9 +59,12 @@ final class CompilerWarmUp {
       Optional<String> text = history.yaml(history.version(current.version()));
       for (int round = 0; round < rounds && text.isPresent(); round++) {
         Proposal same = new Proposal(current, compiler.next(current, text.get()), text.get());
+        byte[] bytes = text.get().getBytes(StandardCharsets.UTF_8);
         var unused =
             List.of(
                 History.gzip(same.yaml()),
+                TextEdits.between(bytes, bytes).flatMap(edit -> TextEdits.apply(bytes, edit)),
+                TopicAccess.changed(current, same.next()),
                 same.digest(),
                 same.required(),
                 same.growsSources(),

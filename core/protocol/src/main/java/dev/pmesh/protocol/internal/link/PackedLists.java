@@ -25,6 +25,7 @@ public final class PackedLists {
   private static final String PART = "members:";
 
   /** A list's keys, and their checks, of which those of numbers are 0. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Rows(long[] members, long[] checks) {
     public static Rows of(PackedChoices list) {
       long[] members = new long[size(list)];

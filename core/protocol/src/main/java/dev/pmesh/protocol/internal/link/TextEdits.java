@@ -18,6 +18,7 @@ public final class TextEdits {
   /** No text that a policy may have is longer. */
   private static final long MOST_BYTES = 3L * Policy.MAX_TEXT_LENGTH;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Span(byte[] bytes, int from, int to) {
     int length() {
       return to - from;
