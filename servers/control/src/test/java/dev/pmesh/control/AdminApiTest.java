@@ -156,9 +156,10 @@ class AdminApiTest {
     CommitRequest back = rollback(tight).toBuilder().setId(79).setReplaces(tight).build();
     long first = plane.admin.commit(back).getVersion();
     byte[] noise = new byte[3_000_000];
-    new Random(1).nextBytes(noise);
-    String comments = Base64.getMimeEncoder(76, new byte[] {'\n', '#'}).encodeToString(noise);
     for (int i = 0; i < 6; i++) {
+      // The same text again would be stored as an edit, and take no room.
+      new Random(i).nextBytes(noise);
+      String comments = Base64.getMimeEncoder(76, new byte[] {'\n', '#'}).encodeToString(noise);
       plane.admin.commit(TIGHT + "\n#" + comments + "\n");
     }
     assertThatThrownBy(() -> plane.admin.commit(rollback(tight))).hasMessageContaining("is gone");
