@@ -53,7 +53,6 @@ import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,7 +95,8 @@ public final class AdminClient implements AutoCloseable {
   /** The last text that this client committed. The next is sent as an edit of it. */
   private volatile @Nullable Committed lastText;
 
-  private record Committed(long version, ByteBuffer text) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Committed(long version, byte[] text) {}
 
   /** A client that waits a minute for the control plane, and two for a fence. */
   public AdminClient(Credentials credentials, List<String> addresses) {
@@ -199,7 +199,7 @@ public final class AdminClient implements AutoCloseable {
   public CommitReply commit(CommitRequest request) {
     Committed last = lastText;
     byte[] text = request.getChange().getYaml().getBytes(StandardCharsets.UTF_8);
-    TextEdit edit = last == null ? null : TextEdits.between(last.text.array(), text).orElse(null);
+    TextEdit edit = last == null ? null : TextEdits.between(last.text, text).orElse(null);
     CommitReply reply = null;
     if (last != null && edit != null && request.getId() == 0 && !request.hasReplaces()) {
       try {
@@ -218,7 +218,7 @@ public final class AdminClient implements AutoCloseable {
               : once(request, request.hasReplaces() ? request.getReplaces() : version());
       reply = send(once, last != null && last.version == once.getReplaces() ? edit : null);
     }
-    lastText = new Committed(reply.getVersion(), ByteBuffer.wrap(text));
+    lastText = new Committed(reply.getVersion(), text);
     return reply;
   }
 

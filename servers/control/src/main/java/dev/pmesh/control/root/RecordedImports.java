@@ -29,6 +29,7 @@ final class RecordedImports {
   private final RecordedChoices singles;
   private final Choices known;
   private final long wholeUpTo;
+  private final long edition;
 
   /** Oldest first, for each {@linkplain Members#part part} of the members. */
   private final Map<Integer, List<Found>> parts = new TreeMap<>();
@@ -36,6 +37,7 @@ final class RecordedImports {
   RecordedImports(Ledger ledger, RecordedChoices singles) {
     this.singles = singles;
     known = ledger.choices();
+    edition = ledger.inForce().edition();
     wholeUpTo = ledger.refusalsWholeUpTo();
   }
 
@@ -78,7 +80,11 @@ final class RecordedImports {
                 rows.positions()
                     .filter(ordered.negate().and(i -> lacks(found, rows.members()[i]))));
         if (PackedLists.size(rest) > 0) {
-          lacking.add(rest);
+          // No record lifts these refusals, so their stamp must outrank all that is forgotten.
+          lacking.add(
+              isGrant(found)
+                  ? rest
+                  : rest.toBuilder().setStamp(Math.max(rest.getStamp(), edition)).build());
         }
       }
       part.clear();

@@ -1,8 +1,8 @@
 package dev.pmesh.control.rpc;
 
 import com.google.protobuf.ByteString;
+import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.wire.LeaseNotice;
-import dev.pmesh.protocol.wire.PolicyUpdate;
 import io.grpc.stub.CallStreamObserver;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +35,16 @@ final class PiecewiseNotices {
       out.onNext(notice);
       return;
     }
-    if (notice.hasGrant() || notice.hasDirectory()) {
+    if (notice.hasGrant() || notice.hasDirectory() || notice.getSignedCount() > 0) {
       out.onNext(notice.toBuilder().clearUpdate().build());
     }
-    LeaseNotice update = notice.toBuilder().clearGrant().clearDirectory().clearSealKey().build();
+    LeaseNotice update =
+        notice.toBuilder().clearGrant().clearDirectory().clearSealKey().clearSigned().build();
     if (isBusy()) {
-      // It fits no holder, and so has this one fetch what it lacks.
-      long version = update.getUpdate().getVersion();
       missed =
           LeaseNotice.newBuilder()
               .setLineage(notice.getLineage())
-              .setUpdate(PolicyUpdate.newBuilder().setVersion(version).setBase(version))
+              .setUpdate(PolicyShelf.hint(update.getUpdate().getVersion()))
               .build();
     } else {
       underWay = update;

@@ -7,9 +7,11 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.PackedLists;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.protocol.wire.PackedChoices;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.StampedChoice;
 import java.util.List;
@@ -55,6 +57,34 @@ class RecordedChoicesTest {
     assertThat(consents(ledger.get(), of(WITHDRAW, 3, OURS))).isFalse();
     assertThat(consents(ledger.get(), of(WITHDRAW, 3, OURS), of(GRANT, 50, OURS))).isTrue();
     assertThat(consents(ledger.get(), of(WITHDRAW, 2, OURS))).as("lifted in the backup").isTrue();
+  }
+
+  /** A padded id takes the roots' slow path, where a low stamp would lose to what is forgotten. */
+  @Test
+  void anImportOfAnotherPlaneCountsHoweverLowItsStampIs() {
+    RootState.Builder state = RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(OURS);
+    state.setSuspended(true).getConsentBuilder().setHorizon(100).setEdition(101);
+    Ledger ledger = new Ledger(state.build());
+    List<Choice> imported = List.of(WITHDRAW, Choice.withdraw("007", "ads"));
+    RecordedImports recorded = new RecordedImports(ledger, new RecordedChoices(ledger));
+    var like =
+        PackedChoices.newBuilder()
+            .setAction(StampedChoice.Action.WITHDRAW)
+            .setPurpose("ads")
+            .setStamp(2)
+            .build();
+    for (Choice choice : imported) {
+      var rows = new PackedLists.Rows(new long[] {choice.member()}, new long[] {choice.check()});
+      PackedLists.events(rows.pack(like, rows.positions()), "an admin", 1, ANOTHER)
+          .forEach(event -> recorded.add(event, 0));
+    }
+
+    ledger.apply(
+        Ledger.command()
+            .setChoices(ChoiceBatch.newBuilder().addAllPacked(recorded.sift()).setRecovered(true))
+            .build());
+
+    assertThat(imported).allMatch(choice -> StampedChoices.isRefused(ledger.choices(), choice));
   }
 
   private static AuditEvent of(Choice choice, long stamp, long lineage) {

@@ -11,6 +11,8 @@ import dev.pmesh.protocol.HolderClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +75,16 @@ public final class TrialControl implements ControlLink {
 
   @Override
   public void choose(List<Choice> choices) {
-    throw new RefusedException(
+    throw noChoices();
+  }
+
+  @Override
+  public CompletionStage<Void> chooseAsync(List<Choice> choices) {
+    return CompletableFuture.failedFuture(noChoices());
+  }
+
+  private static RefusedException noChoices() {
+    return new RefusedException(
         RefusedException.Reason.NO_CONTROL,
         "an instance on trial cannot promise that a choice holds, so make it in one that enforces");
   }

@@ -257,7 +257,7 @@ public abstract class Grantor {
       version = shelf.version();
       // Holders fetch a first policy, each from just one of its grantors.
       if (previous > 0) {
-        broadcast(withSeal(update(notice(), shelf.from(previous))).build());
+        broadcast(withSeal(update(notice(), shelf.pushFrom(previous))).build());
       }
     }
   }

@@ -23,6 +23,7 @@ public final class PolicyShelf {
 
   private static final int VERSIONS_KEPT = 5;
   private static final int EDITIONS_KEPT = 1_024;
+  private static final int MOST_PUSHED_WHOLE = 64 << 10;
   private static final long NO_BASE = -1;
 
   /** An edition without its choices, which may be large. */
@@ -100,6 +101,22 @@ public final class PolicyShelf {
     }
     PolicyUpdate delta = updates.computeIfAbsent(edition, base -> delta(base, below.getValue()));
     return delta != null ? delta : whole();
+  }
+
+  /**
+   * What to send unasked to the holders of an edition. If that would be all of many choices, they
+   * get a {@link #hint}, as most have the edition from another grantor.
+   */
+  PolicyUpdate pushFrom(long edition) {
+    PolicyUpdate update = from(edition);
+    return update.hasBase() || update.getChoices().size() <= MOST_PUSHED_WHOLE
+        ? update
+        : hint(update.getVersion());
+  }
+
+  /** An update that fits no holder, and so has one fetch what it lacks. */
+  public static PolicyUpdate hint(long edition) {
+    return PolicyUpdate.newBuilder().setVersion(edition).setBase(edition).build();
   }
 
   private @Nullable PolicyUpdate delta(long base, Kept from) {

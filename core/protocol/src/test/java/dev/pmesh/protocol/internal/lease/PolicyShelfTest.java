@@ -8,6 +8,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Screen;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class PolicyShelfTest {
@@ -36,6 +37,20 @@ class PolicyShelfTest {
     assertThat(PolicyShelf.fits(pushed, held)).isTrue();
     assertThat(PolicyShelf.apply(pushed, held).edition()).isEqualTo(3);
     assertThat(kept.exceptions()).containsExactly(5000);
+  }
+
+  @Test
+  void manyChoicesAreSentWholeOnlyToAHolderThatAsks() {
+    long[] many = new Random(1).longs(20_000, 0, Long.MAX_VALUE).toArray();
+    PolicyShelf shelf = new PolicyShelf();
+    shelf.add(second);
+    // As after a snapshot, these did not come from the choices before.
+    shelf.add(second.inForce(3, Choices.NONE.withAll(Choice.Action.WITHDRAW, "ads", many)));
+
+    assertThat(shelf.pushFrom(2).getVersion()).isEqualTo(3);
+    assertThat(PolicyShelf.fits(shelf.pushFrom(2), held)).isFalse();
+    assertThat(PolicyShelf.apply(shelf.from(2), held).edition()).isEqualTo(3);
+    assertThat(kept.exceptions().length).isEqualTo(many.length);
   }
 
   @Test
