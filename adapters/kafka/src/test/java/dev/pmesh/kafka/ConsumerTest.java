@@ -47,6 +47,24 @@ class ConsumerTest extends KafkaScenario {
   }
 
   @Test
+  void aBusyConsumerPacesItsCommitsAndCommitsItsLastRecordToo() {
+    var running = closing(consumer("worker", events).startBatches(1, Duration.ZERO, batch -> {}));
+    emit("first");
+    awaitCommitted(1);
+    CommitTap tap = CommitTap.on(running);
+    long began = System.nanoTime();
+    for (int i = 0; i < 100; i++) {
+      emit("next");
+    }
+    awaitCommitted(101);
+
+    // It may have saved a second's commits, and borrow one.
+    double seconds = (System.nanoTime() - began) / 1e9;
+    assertThat(tap.commits)
+        .hasSizeLessThanOrEqualTo((int) (FetchPacing.COMMITS_A_SECOND * (seconds + 1)) + 2);
+  }
+
+  @Test
   void aBatchHasAllItsLabelsSoItsSummaryIsBlocked() {
     String ads = broker.topic("ads", 1);
     var out = producer("worker");
