@@ -18,20 +18,17 @@ import org.jspecify.annotations.Nullable;
 /** Screens items ahead of their hand-over, and remembers the labels that have passed. */
 @SuppressWarnings("ReferenceEquality") // Seals give the same object for the same label.
 final class Screening implements ReadBatch {
-  private static final int FEW_SLOTS = 64;
-
-  /** For a reader that has met more labels. Many make one batch and no other. */
-  private static final int MANY_SLOTS = 4096;
+  private static final int SLOT_BITS = 6;
 
   /** Stands for the items that share a result. It is no removal, so that an erasure stops them. */
   private static final Item ANY = Item.of(null, new byte[0]);
 
   private final Gate gate;
   private final ConsentSkips skips;
+  private final @Nullable Passed[] recent = new Passed[1 << SLOT_BITS];
   private final List<Passed> distinct = new ArrayList<>();
   private Policy policy = Policy.EMPTY;
-  private @Nullable Passed[] recent = new Passed[FEW_SLOTS];
-  private int remembered;
+  private boolean remembersAny;
   private boolean gathered;
 
   private static final class Passed implements Screened {
@@ -85,9 +82,9 @@ final class Screening implements ReadBatch {
     Policy held = gate.policy();
     boolean changed = held.edition() != policy.edition();
     policy = held;
-    if (remembered > 0 && (changed || held.consent().isUsed())) {
+    if (remembersAny && (changed || held.consent().isUsed())) {
       Arrays.fill(recent, null);
-      remembered = 0;
+      remembersAny = false;
     }
     return changed;
   }
@@ -112,11 +109,8 @@ final class Screening implements ReadBatch {
     if (!rules.goesByLabelsAlone()) {
       return judge(from, rules, item, item, own);
     }
-    if (remembered > MANY_SLOTS / 4 && recent.length == FEW_SLOTS) {
-      recent = new Passed[MANY_SLOTS];
-    }
-    int hash = (own.hashCode() + from.target.nameHash) * 0x9E3779B9;
-    int slot = hash >>> (Integer.numberOfLeadingZeros(recent.length) + 1);
+    int slot =
+        ((own.hashCode() + from.target.nameHash) * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
     Passed known = recent[slot];
     if (known != null && known.store == from && known.own.equals(own)) {
       return known.decision;
@@ -124,7 +118,7 @@ final class Screening implements ReadBatch {
     Decision<Screened> decision = judge(from, rules, item, ANY, own);
     if (decision instanceof Decision.Allowed<Screened> allowed) {
       recent[slot] = (Passed) allowed.value();
-      remembered = Math.min(remembered + 1, MANY_SLOTS);
+      remembersAny = true;
     }
     return decision;
   }

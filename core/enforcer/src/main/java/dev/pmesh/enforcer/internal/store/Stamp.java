@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +25,6 @@ public final class Stamp {
 
   private static final int PREFIX_BYTES = Integer.BYTES;
   private static final int SLOT_BITS = 12;
-
-  /** With one slot for each, a fifth of 1,000 labels would keep pushing each other out. */
-  private static final int WAYS = 4;
-
   private static final int LONGEST_KEPT = 128;
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -64,16 +59,13 @@ public final class Stamp {
   /** Takes the store's name, always as the same array. */
   public static Stamp of(byte[] store, Label label, int meaning) {
     int slot = slot(label.hashCode(), store);
-    for (int way = 0; way < WAYS; way++) {
-      Stamp kept = WRITTEN[slot ^ way];
-      if (kept != null
-          && kept.store == store
-          && kept.meaning == meaning
-          && kept.label.equals(label)) {
-        return kept;
-      }
-    }
-    return new Stamp(store, label, meaning).keptIn(WRITTEN, slot);
+    Stamp kept = WRITTEN[slot];
+    return kept != null
+            && kept.store == store
+            && kept.meaning == meaning
+            && kept.label.equals(label)
+        ? kept
+        : new Stamp(store, label, meaning).keptIn(WRITTEN, slot);
   }
 
   /**
@@ -91,13 +83,11 @@ public final class Stamp {
       hash = Integer.rotateLeft(hash * 0x85EBCA6B, 15) + (int) INT.get(array, at);
     }
     int slot = slot(hash, store);
-    for (int way = 0; way < WAYS; way++) {
-      Stamp kept = READ[slot ^ way];
-      if (kept != null
-          && kept.store == store
-          && Arrays.equals(kept.bytes, 0, kept.checksumAt, array, from, end)) {
-        return kept;
-      }
+    Stamp kept = READ[slot];
+    if (kept != null
+        && kept.store == store
+        && Arrays.equals(kept.bytes, 0, kept.checksumAt, array, from, end)) {
+      return kept;
     }
     Label label = Label.decode(array, from + PREFIX_BYTES, end - from - PREFIX_BYTES);
     int meaning = (int) INT.get(array, from) & 0xFFFFFF;
@@ -110,11 +100,7 @@ public final class Stamp {
 
   private Stamp keptIn(@Nullable Stamp[] slots, int slot) {
     if (checksumAt <= LONGEST_KEPT) {
-      int way = 0;
-      while (way < WAYS && slots[slot ^ way] != null) {
-        way++;
-      }
-      slots[slot ^ (way < WAYS ? way : ThreadLocalRandom.current().nextInt(WAYS))] = this;
+      slots[slot] = this;
     }
     return this;
   }
