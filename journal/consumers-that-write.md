@@ -58,6 +58,7 @@ A batch that is not sealed also cost too much. Each record's member was joined t
 
 - I dropped the members with `withoutSubjects`, which leaves *unknown* members. So every write to a table for ads was blocked. The tests with an allowed flow beside the forbidden one found it.
 - The stand-in made each row in its record's zone, and its batches were still divided. A lambda had captured the batch's seed and truth, and the heap's barriers rightly gave it all the members. Those two values are the checker's, and now pass through the recorder.
+- One consumer of the whole workload was still divided for good. Its events hold a second member's data, so its rows mix members in a batch of any size. A sealed batch is now divided only if its own zone has opened a record.
 
 ## Skips as ranges
 

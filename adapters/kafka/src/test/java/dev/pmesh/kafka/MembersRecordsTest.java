@@ -171,38 +171,46 @@ class MembersRecordsTest extends KafkaScenario {
     expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
   }
 
-  @Test
-  void aSealedBatchStaysWholeAndEachRecordKeepsItsOwnMember() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSealedBatchStaysWholeIfEachRecordIsOpenedInItsOwnZone(boolean apart) {
     nameMembersBy("key");
     emitThirty();
+    try (Scope scope = zone("gateway")) {
+      Zone.current().join(mesh.enforcer("gateway").consent().of(7), "profiles");
+      var unused = gateway.send(new ProducerRecord<>(events, "30", "hers in his record"));
+    }
     String relayed = broker.topic("t", 1);
     var out = producer("worker");
     List<String> calls = new CopyOnWriteArrayList<>();
     closing(
         consumer("worker", events)
             .startSealedBatches(
-                30,
+                31,
                 Duration.ofHours(1),
                 batch -> {
                   for (var sealed : batch) {
-                    var unused =
-                        mesh.enforcer("worker")
-                            .subZone(
-                                () -> {
-                                  var one = sealed.open();
-                                  return out.send(
-                                      new ProducerRecord<>(relayed, one.key(), one.value()));
-                                });
+                    try (Scope own = apart ? Zone.current().subZone().bind() : null) {
+                      var one = sealed.open();
+                      var unused = out.send(new ProducerRecord<>(relayed, one.key(), one.value()));
+                    }
                   }
-                  calls.add(labelled(batch.size()) + Zone.current().label().subjects());
+                  calls.add(labelled(batch.size()) + " " + Zone.current().label().subjects());
                 }));
-    awaitCommitted(30);
-    assertThat(calls).containsExactly("30 [city]0 named");
-    assertThat(mesh.audit()).isEmpty();
+    awaitCommitted(31);
+    if (apart) {
+      assertThat(calls).containsExactly("31 [city] 0 named");
+      assertThat(mesh.audit()).isEmpty();
+    } else {
+      assertThat(auditedRules()).containsExactly(Gate.DIVIDING_RULE);
+    }
     mesh.withdraw(7, "ads");
 
-    closing(consumer("ads", relayed).start(record -> seen.add(record.value())));
-    expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
+    List<BlockedRecord> blocked = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("ads", relayed).onBlocked(blocked::add).start(record -> seen.add(record.value())));
+    until(() -> blocked.size() == 2);
+    assertThat(seen).hasSameElementsAs(ALL_BUT_SEVEN);
   }
 
   @Test

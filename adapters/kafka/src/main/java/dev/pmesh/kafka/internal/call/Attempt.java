@@ -95,7 +95,7 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
   private Floors floors = Floors.NONE;
   private @Nullable Takings takings;
   private @Nullable Relayed relayed;
-  private volatile @Nullable Runnable divider;
+  private volatile @Nullable Divisible divider;
 
   /** Set once this call has received another's item. That one then waits for this one's tasks. */
   private volatile @Nullable Job job;
@@ -122,17 +122,14 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
   }
 
   /** Call before the handler, if its inputs are several members'. */
-  public void isDividedBy(Runnable memberByMember) {
+  public void isDividedBy(Divisible memberByMember) {
     divider = memberByMember;
   }
 
   @Override
   public boolean divide() {
-    Runnable memberByMember = divider;
-    if (memberByMember != null) {
-      memberByMember.run();
-    }
-    return memberByMember != null;
+    Divisible memberByMember = divider;
+    return memberByMember != null && memberByMember.divide();
   }
 
   /** The call that a zone works for, if any. */

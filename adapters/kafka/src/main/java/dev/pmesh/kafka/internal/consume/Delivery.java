@@ -234,7 +234,8 @@ final class Delivery<K, V> implements AutoCloseable {
     if (batch.size() > 1
         && (joined.subjects().hasMembers() || keepsMembersApart())
         && batch.stream().anyMatch(record -> differs(record, first))) {
-      attempt.isDividedBy(() -> byMember = true);
+      boolean apart = keepsMembersApart();
+      attempt.isDividedBy(() -> divide(zone, apart));
     }
     Floors floors = Floors.NONE;
     for (Fetched record : batch) {
@@ -261,6 +262,18 @@ final class Delivery<K, V> implements AutoCloseable {
     } finally {
       zone.end();
     }
+  }
+
+  /**
+   * While sealed records are opened in zones of their own, another member's data came with the
+   * record or from a read, and would be there in a batch of one too.
+   */
+  private boolean divide(Zone zone, boolean sealed) {
+    boolean helps = !sealed || zone.learnt().subjects().hasMembers();
+    if (helps) {
+      byMember = true;
+    }
+    return helps;
   }
 
   /** Whether the batch's next call will give its records labels that this one's lacked. */
