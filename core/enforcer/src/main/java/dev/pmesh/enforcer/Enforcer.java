@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.enforcer.internal.carry.AtExit;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.enforcer.internal.carry.Running;
@@ -73,8 +74,8 @@ public final class Enforcer implements AutoCloseable {
 
   /**
    * Joins the mesh, and waits up to a minute for a first lease. From here on the process's sockets,
-   * files and logs are guarded too. With a {@linkplain #trial trial's} certificate it waits two
-   * seconds at most, and needs no answer.
+   * files and logs are guarded too. It closes once the process's shutdown hooks have ended. With a
+   * {@linkplain #trial trial's} certificate it waits two seconds at most, and needs no answer.
    *
    * @param credentials a folder with ca.pem, cert.pem and key.pem
    * @param controlAddresses the {@code host:port} of some control nodes
@@ -107,6 +108,7 @@ public final class Enforcer implements AutoCloseable {
       enforcer.unguard = JavaAgent.get().guard(enforcer.gate);
       if (enforcer.awaitLease(FIRST_LEASE)) {
         audit.signIn(link.registry(), FIRST_LEASE);
+        AtExit.close(enforcer);
         return enforcer;
       }
     } catch (InterruptedException e) {
@@ -309,6 +311,7 @@ public final class Enforcer implements AutoCloseable {
   public void close() {
     if (reporting.cancel(false)) {
       Running.closed(this);
+      AtExit.forget(this);
       if (trial == null) {
         gate.lease().surrender().join();
       } else {

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.ProcessTrees;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.FenceProgress;
 import io.grpc.StatusRuntimeException;
 import java.nio.file.Files;
@@ -101,6 +103,42 @@ class ReserveTest extends FenceFaults {
       two.forEach(one -> one.handle().destroyForcibly());
 
       assertThat(plane.admin.apply(TIGHT).getVersion()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aServiceThatNeverClosesItsEnforcerHandsItsReserveBackAfterItsOwnHooks() throws Exception {
+    try (Plane plane = new Plane(dir, 3, SHORT_TERM, ENDLESS)) {
+      plane.admin.apply(LOOSE);
+      plane.credentials(Role.SERVICE, "gateway");
+      List<String> args = new ArrayList<>(plane.seeds());
+      args.add(0, plane.credentialsDir(Role.SERVICE, "gateway").toString());
+      // It can make no will.
+      Child service = plane.launch("service", Careless.class, args, "env", "PMESH_WILLS=/dev/null");
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> StateFile.decode(plane.admin.backup(), "a backup").getReservesCount() == 1);
+      service.await("its hook", Plane.LONG, () -> service.logTail().contains("hooked"));
+      service.stop();
+      assertThat(service.logTail()).contains("the last request is ALLOWED");
+      assertThat(plane.admin.apply(TIGHT).getVersion()).isEqualTo(2);
+    }
+  }
+
+  /** A service whose shutdown hook finishes a slow request. */
+  static final class Careless {
+    private Careless() {}
+
+    public static void main(String[] args) throws InterruptedException {
+      Enforcer enforcer = Enforcer.connect(Path.of(args[0]), List.of(args).subList(1, args.length));
+      Runnable drain =
+          () -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            System.out.println("the last request is " + Policies.send(enforcer, "ranker"));
+          };
+      Runtime.getRuntime().addShutdownHook(new Thread(drain));
+      System.out.println("hooked");
+      Thread.sleep(Long.MAX_VALUE);
     }
   }
 }

@@ -10,6 +10,7 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.internal.carry.AtExit;
 import dev.pmesh.enforcer.internal.carry.Turn;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
@@ -46,6 +47,7 @@ public final class Threads implements Weaving {
     weaver.advise(
         "java.util.concurrent.ThreadPerTaskExecutor", named("newThread"), MakeForATask.class);
     weaver.advise("java.lang.Runtime", named("addShutdownHook"), AddHook.class);
+    weaver.advise("java.lang.ApplicationShutdownHooks", named("runHooks"), AfterHooks.class);
     // A loader may register an action for each class, so this advice must have its own beforehand.
     Object[] unused = {AddCleaner.enter(Threads::new), Custody.forLater()};
     weaver.advise("java.lang.ref.Cleaner", named("register"), AddCleaner.class);
@@ -144,6 +146,13 @@ public final class Threads implements Weaving {
           custody.bequeath(hook, Tenure.TASK);
         }
       }
+    }
+  }
+
+  static final class AfterHooks {
+    @Advice.OnMethodExit(inline = false)
+    static void exit() {
+      AtExit.run();
     }
   }
 
