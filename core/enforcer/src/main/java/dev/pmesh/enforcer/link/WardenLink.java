@@ -264,6 +264,7 @@ public final class WardenLink implements ControlLink {
           "the roots lost ids that this process may have in labels; restart it");
       enforcer().hold(policy, deadlineNanos);
       lease = new Lease(holder.position(), deadlineNanos);
+      wills.relax(holder.hasPanel());
     }
 
     @Override
@@ -277,7 +278,9 @@ public final class WardenLink implements ControlLink {
       var unused = drained.thenRunAsync(() -> holder.drained(version), thread);
       if (rules != holder.policy().version()) {
         rules = holder.policy().version();
-        Wills.lookNow();
+        if (!holder.hasPanel()) {
+          Wills.lookNow();
+        }
       }
       updateShadow();
     }

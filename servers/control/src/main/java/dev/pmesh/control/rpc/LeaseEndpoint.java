@@ -14,12 +14,16 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a grantor, on its own thread, to its holders' streams and to a timer. */
 public final class LeaseEndpoint implements AutoCloseable {
   /** A renewal waits a tick at most, and so does a fence for a grant that has run out. */
   private static final int TICKS_A_TERM = 50;
+
+  /** With few holders and no fence under way, the timer wakes only for every so many ticks. */
+  private static final int TICKS_A_BEAT = 12;
 
   private static final long SHORTEST_TICK_MILLIS = 20;
 
@@ -29,12 +33,15 @@ public final class LeaseEndpoint implements AutoCloseable {
   private final Grantor grantor;
   private final LeaseThread thread;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger renewals = new AtomicInteger();
+  private volatile boolean crowded;
   private volatile boolean running = true;
+  private boolean ticking;
 
   public LeaseEndpoint(Grantor grantor, LeaseThread thread) {
     this.grantor = grantor;
     this.thread = thread;
-    thread.repeat(this::tickDelay, () -> running, this::tick);
+    thread.repeat(() -> tickDelay().multipliedBy(TICKS_A_BEAT), () -> running, this::beat);
   }
 
   public StreamObserver<LeaseRequest> accept(StreamObserver<LeaseNotice> out) {
@@ -55,14 +62,28 @@ public final class LeaseEndpoint implements AutoCloseable {
     return Duration.ofMillis(Math.max(SHORTEST_TICK_MILLIS, term / TICKS_A_TERM));
   }
 
+  private void beat() {
+    crowded = renewals.getAndSet(0) > TICKS_A_BEAT;
+    tick();
+  }
+
   private void tick() {
-    readInbox();
     grantor.tick();
+    readInbox();
   }
 
   private void readInbox() {
     for (Runnable next = inbox.poll(); next != null; next = inbox.poll()) {
       next.run();
+    }
+    if (running && !ticking && (crowded || !grantor.isSettled())) {
+      ticking = true;
+      thread.after(
+          tickDelay(),
+          () -> {
+            ticking = false;
+            tick();
+          });
     }
   }
 
@@ -101,10 +122,13 @@ public final class LeaseEndpoint implements AutoCloseable {
 
     @Override
     public void onNext(LeaseRequest request) {
-      // Waking two threads costs more than a renewal does, so renewals share the next tick.
+      // Waking two threads costs more than a renewal does, so many share the next tick.
       boolean renewal = heard && request.hasSentNanos() && request.getHeld() > 0;
       heard = true;
       if (renewal) {
+        renewals.incrementAndGet();
+      }
+      if (renewal && crowded) {
         inbox.add(() -> handle(request));
       } else {
         urgently(() -> handle(request));

@@ -58,6 +58,10 @@ public final class WardenNode implements Closeable {
   private static final Duration REDIAL = Duration.ofMillis(100);
   private static final Duration REVIEW = Duration.ofMillis(250);
   private static final Duration SILENCE = Duration.ofSeconds(1);
+
+  /** Only a disk that has refused a write needs the helpers to wake by themselves. */
+  private static final Duration DOZE = Duration.ofSeconds(2);
+
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration ROOT_PATIENCE = Duration.ofMillis(3_500);
 
@@ -71,6 +75,7 @@ public final class WardenNode implements Closeable {
   private final Supplier<Optional<Boolean>> auditAnswers;
 
   private final Semaphore editions = new Semaphore(0);
+  private final Semaphore directories = new Semaphore(0);
   private final List<Member> configuredRoots;
   private final LeaseThread thread = new LeaseThread();
   private final Warden warden =
@@ -113,7 +118,12 @@ public final class WardenNode implements Closeable {
     this.roots = new Failover(channels, () -> knownRoots().stream().map(this::addressOf).toList());
     this.registry = new RegistryClient(roots);
     warden.signWith(new CertificateNotary(credentials));
-    warden.onDirectory(directory -> Revoked.obey(directory.getRevoked()));
+    warden.onDirectory(
+        directory -> {
+          Revoked.obey(directory.getRevoked());
+          // Later, when the warden has taken it.
+          thread.execute(this::wakeHelpers);
+        });
     this.wills = new Wills(registry::file);
   }
 
@@ -155,6 +165,7 @@ public final class WardenNode implements Closeable {
   @Override
   public void close() {
     running = false;
+    wakeHelpers();
     calls.close();
     wills.close();
     endpoint.close();
@@ -227,6 +238,11 @@ public final class WardenNode implements Closeable {
         () -> dial(root, failed.equals(root.address()) ? addressOf(root) : root.address()));
   }
 
+  private void wakeHelpers() {
+    editions.release();
+    directories.release();
+  }
+
   private void spawn(String name, Runnable work) {
     Thread helper = new Thread(calls.wrap(work), name);
     helper.setDaemon(true);
@@ -271,7 +287,10 @@ public final class WardenNode implements Closeable {
           shownTo = outcome.isPresent() ? known.getRevision() : shownTo;
         }
       }
-      var unused = Uninterruptibles.tryAcquireUninterruptibly(editions, REDIAL);
+      boolean listed =
+          known.getAwaitedWardensList().contains(name)
+              || known.getAbsentWardensList().contains(name);
+      var unused = Uninterruptibles.tryAcquireUninterruptibly(editions, listed ? REDIAL : DOZE);
     }
   }
 
@@ -316,6 +335,10 @@ public final class WardenNode implements Closeable {
         LOG.info("Cell {} is not registered yet: {}", cell.name(), e.getMessage());
       }
       Uninterruptibles.sleepUninterruptibly(reconciled == 0 ? POLL : REDIAL);
+      directories.drainPermits();
+      if (running && reconciled > 0 && reconciled == directory().getRevision()) {
+        var unused = Uninterruptibles.tryAcquireUninterruptibly(directories, DOZE);
+      }
     }
   }
 

@@ -103,6 +103,10 @@ public final class Clerk {
     }
   }
 
+  boolean hasUrgentNews() {
+    return urgent || busy;
+  }
+
   private void send(boolean granting) {
     Filing.Builder filing = Filing.newBuilder().addAllDeparted(departed);
     List<Client> clients = new ArrayList<>();

@@ -187,6 +187,11 @@ public abstract class Grantor {
     progress();
   }
 
+  /** Whether nothing waits for time to pass, so that a few ticks in a term are enough. */
+  public boolean isSettled() {
+    return clear() >= version();
+  }
+
   /** The newest version installed. May be read from any thread. */
   public final long version() {
     return version;

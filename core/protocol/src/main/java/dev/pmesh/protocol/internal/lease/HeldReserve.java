@@ -72,6 +72,10 @@ public final class HeldReserve {
     return Math.max(grantedNanos, slice);
   }
 
+  boolean hasPanel() {
+    return panel.current().getSignersCount() > 0;
+  }
+
   long follows() {
     return follows.get();
   }

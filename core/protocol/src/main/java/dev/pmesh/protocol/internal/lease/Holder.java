@@ -219,6 +219,11 @@ public final class Holder {
     return longestSpan;
   }
 
+  /** Whether its reserve needs signatures. */
+  public boolean hasPanel() {
+    return reserve.hasPanel();
+  }
+
   public HeldReserve reserve() {
     return reserve;
   }

@@ -90,6 +90,11 @@ public final class Warden extends Grantor {
     progress();
   }
 
+  @Override
+  public boolean isSettled() {
+    return super.isSettled() && !leaving && !clerk.hasUrgentNews();
+  }
+
   public boolean hasLeft() {
     return left;
   }

@@ -49,6 +49,7 @@ public final class Wills implements AutoCloseable {
   private final Consumer<Filing> roots;
   private @Nullable Callable<Process> engage;
   private @Nullable Process undertaker;
+  private volatile boolean relaxed;
   private boolean closed;
 
   /** {@code roots} blocks until they have the filing, and otherwise throws. */
@@ -69,6 +70,11 @@ public final class Wills implements AutoCloseable {
   /** Reports the deaths of this control plane's holders. */
   public void watch(long lineage) {
     join(lineage, List.of());
+  }
+
+  /** A fence passes the dead by their panels where this holder has one, so it looks seldom. */
+  public void relax(boolean hasPanel) {
+    relaxed = hasPanel;
   }
 
   /** Call when a fence has begun, which may be waiting for a neighbour that died. */
@@ -145,7 +151,7 @@ public final class Wills implements AutoCloseable {
       int turns = MOST_TURNS;
       for (var reporter : reporters.entrySet()) {
         int living = reporter.getValue().look(folder, reporter.getKey(), earlier, foundDead);
-        turns = Math.min(turns, Math.max(1, living));
+        turns = reporter.getValue().relaxed ? turns : Math.min(turns, Math.max(1, living));
       }
       if (System.nanoTime() - began > UNCLAIMED.toNanos()) {
         unclaimed.forEach(folder::delete);
