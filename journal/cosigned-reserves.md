@@ -80,6 +80,7 @@ Neither the model nor the comparison covers these.
 | Positions | A signature counts only if the asker's history has both the signer's position and its own. After a restore, fences wait out all reserves, as before. | |
 | Copies of the registry | An announcement still waits for the holder itself, so copies may last as long as the reserve | Ending them with the slice. In calm times they rest on grants, which carry no announcement, so signers cannot vouch for them. |
 | Wills | Kept, for small clusters and for announcements | Deleting them |
+| A new instance | A *pending* panel, by which it draws nothing, until it has reached its signers or 2 s have passed | A reserve with no panel at first. Its loss in the first 6 s would have held fences for 90 s. |
 | The upgrade | Panels wait for version 2 of the format `leases`. A reserve from before is one with no panel. | |
 
 **A trap that the model cannot have.** The model's signers stay clear for ever, but the log forgets a signer 90 s after it has gone. A holder's floor could so fall, and a lagging holder would then have got a new panel although a fence had passed it.
@@ -96,6 +97,9 @@ On real processes (`PanelTest`: nine enforcers, three zones, nftables, a machine
 | A zone, from the wardens only. It went on working, and obeyed the withdrawal. | 3.8 |
 | An enforcer with two of its signers | 3.7 |
 | A zone | 3.8 |
+| A zone, while the roots' leader is frozen | 4.7 |
 | An enforcer with three of its signers | Not before the cut was healed |
+
+With 180 enforcers on 30 declared machines, all had panels within about 30 s of a slow start, and their 1,080 connections carried no byte in 15 calm seconds. After the control plane was killed, they worked for 80 to 89 s.
 
 The simulation runs the production code. With four editions a second, it requires 6 s after the loss of an instance, a machine or a zone's enforcers. It requires 75 s of work after the control nodes have died within 2 s, with or without a zone.

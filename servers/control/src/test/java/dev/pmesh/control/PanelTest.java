@@ -69,8 +69,8 @@ class PanelTest extends FenceFaults {
       consent = plane.enforcer("ranker").consent();
 
       cutOffFromTheWardensAlone(zoneC);
-      cutOffWithNoQuorum(few);
-      cutOffWithNoQuorum(zoneC);
+      cutOffWithNoQuorum(few, List.of());
+      cutOffWithNoQuorum(zoneC, List.of(plane.node(plane.leader())));
       cutOffWithAQuorum(List.of(few, restOfA, restOfB));
       outageTogetherWithTheLossOf(zoneC);
     }
@@ -88,9 +88,10 @@ class PanelTest extends FenceFaults {
     healAndJudge(acknowledged);
   }
 
-  private void cutOffWithNoQuorum(Group group) throws IOException {
+  private void cutOffWithNoQuorum(Group group, List<Child> controlNodes) throws IOException {
     long calm = awaitCalm();
     firewall.isolate(List.of(group.id), group.ports);
+    controlNodes.forEach(Child::pause);
     CompletableFuture<Long> fence = withdraw();
     assertThat(fence).succeedsWithin(BEFORE_A_RESERVE_ENDS);
     group.awaitAttempt("ranker", Outcome.REFUSED, fence.join());
@@ -98,6 +99,7 @@ class PanelTest extends FenceFaults {
       other.awaitAttempt("ranker", Outcome.ALLOWED, fence.join());
       assertThat(other.attempts("ranker", Outcome.REFUSED)).allMatch(at -> at - calm < 0);
     }
+    controlNodes.forEach(Child::resume);
     healAndJudge(fence.join());
   }
 

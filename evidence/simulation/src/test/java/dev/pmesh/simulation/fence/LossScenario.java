@@ -39,8 +39,18 @@ public final class LossScenario {
     changing = true;
     keepChanging();
     world.run(SECOND);
-    if (world.chance(0.5)) {
-      lose();
+    if (world.chance(0.2)) {
+      Post<EnforcerProcess> newcomer = world.pick(mesh.enforcers);
+      newcomer.node().leave(() -> newcomer.restart(MILLI));
+      EnforcerProcess former = newcomer.node();
+      world.await(2 * TERM, MILLI, () -> former.equals(newcomer.node()) ? "none leaves" : null);
+      world.run(world.between(0, 2 * TERM));
+      lose(Set.of(newcomer.name()));
+    } else if (world.chance(0.5)) {
+      lose(
+          placedLike(
+              world.pick(mesh.enforcers),
+              world.pick(List.of(Signer::getAddress, Signer::getMachine, Signer::getZone))));
     } else {
       outage();
     }
@@ -59,11 +69,7 @@ public final class LossScenario {
   }
 
   /** No will tells of it. */
-  private void lose() {
-    Set<String> lost =
-        placedLike(
-            world.pick(mesh.enforcers),
-            world.pick(List.of(Signer::getAddress, Signer::getMachine, Signer::getZone)));
+  private void lose(Set<String> lost) {
     if (world.chance(0.7) || lost.size() > 1) {
       mesh.network.isolate(OUTAGE, lost);
     } else {

@@ -237,7 +237,7 @@ final class Reserves {
   /** The newest version that so many signers are clear for that the rest are no quorum. */
   private long blocked(Panel panel) {
     if (panel.getSignersCount() != Panels.SIZE) {
-      return 0;
+      return panel.getPending() ? Long.MAX_VALUE : 0;
     }
     return panel.getSignersList().stream()
         .map(entries::get)

@@ -108,6 +108,16 @@ class PanelsTest {
   }
 
   @Test
+  void aNewHolderHoldsUpNoFenceUntilItHasAReserveThatItMayDrawOn() {
+    ask(LOST, 1, Panel.newBuilder().setNumber(1).setPending(true).build());
+    version = 2;
+    assertThat(isAwaited()).isFalse();
+    ask(LOST, 2, Panel.newBuilder().setNumber(2).build(), 1L);
+    version = 3;
+    assertThat(isAwaited()).isTrue();
+  }
+
+  @Test
   void aHolderThatAFenceHasPassedGetsNoOtherPanelUntilItHasCaughtUp() {
     join(12);
     ask(LOST, 1, FIRST);

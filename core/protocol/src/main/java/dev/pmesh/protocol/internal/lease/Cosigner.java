@@ -43,6 +43,7 @@ public final class Cosigner {
   private final PanelSearch search;
   private final GrantBook signatures = new GrantBook();
   private final KeptNotices notices = new KeptNotices();
+  private boolean hasDirectory;
   private boolean allowed;
   private boolean leaving;
 
@@ -136,6 +137,10 @@ public final class Cosigner {
 
   void hear(Directory directory) {
     allowed |= FormatsInUse.mayWrite(directory.getFormats(), Format.LEASES, Panels.FORMAT);
+    if (allowed && !hasDirectory) {
+      panel.beginPending();
+    }
+    hasDirectory = true;
   }
 
   void hear(Reserve reserve) {

@@ -38,6 +38,15 @@ final class HeldPanel {
     serial++;
   }
 
+  /**
+   * Only before the first request for a reserve. A fence then need not wait for a holder that is
+   * lost while it looks for signers.
+   */
+  void beginPending() {
+    wanted = Panel.newBuilder().setNumber(++serial).setPending(true).build();
+    current = wanted;
+  }
+
   /** The current panel stays in use until a reserve comes with this one. */
   void want(List<Long> signers) {
     wanted = Panel.newBuilder().setNumber(++serial).addAllSigners(signers).build();
@@ -47,7 +56,8 @@ final class HeldPanel {
   boolean accept(long number, long now) {
     if (number == wanted.getNumber() && number != current.getNumber()) {
       // No slice is longer than one that is drawn alone.
-      retiring.put(current.getNumber(), now + Drift.lengthen(HeldReserve.SLICE_NANOS));
+      long longest = current.getPending() ? 0 : Drift.lengthen(HeldReserve.SLICE_NANOS);
+      retiring.put(current.getNumber(), now + longest);
       current = wanted;
       signatures.keySet().retainAll(current.getSignersList());
     }
@@ -78,7 +88,7 @@ final class HeldPanel {
   /** For how long from now the reserve may be drawn on. */
   long slice(long now) {
     if (current.getSignersCount() == 0) {
-      return HeldReserve.SLICE_NANOS;
+      return current.getPending() ? 0 : HeldReserve.SLICE_NANOS;
     }
     signatures.values().removeIf(expiry -> expiry - now <= 0);
     return signatures.values().stream()

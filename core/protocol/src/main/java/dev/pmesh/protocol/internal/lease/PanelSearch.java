@@ -18,6 +18,9 @@ final class PanelSearch {
   /** Long, since a crowd that gives up on slow handshakes only adds to them. */
   private static final long TRIAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A new holder has no reserve during its first trial, so it waits for that no longer. */
+  private static final long PENDING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long BETWEEN_GREETINGS_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long SHUNNED_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int MOST_SHUNNED = 4 * Panels.SIZE;
@@ -33,6 +36,7 @@ final class PanelSearch {
   private final Map<Long, Long> unreachedSince = new LinkedHashMap<>();
   private Set<Long> silent = Set.of();
   private List<Long> onTrial = List.of();
+  private long trialBegan;
   private long trialEnds;
   private long greetedAt;
   private long askedAt;
@@ -68,9 +72,10 @@ final class PanelSearch {
     if (signers.size() != Panels.SIZE) {
       // With nobody else to be had, those deserve another try.
       unreachedSince.clear();
-      doWithout();
+      goAlone();
     } else if (!signers.equals(panel.wanted().getSignersList())) {
       onTrial = signers;
+      trialBegan = now;
       trialEnds = now + TRIAL_NANOS;
       offer.getSignersList().forEach(signer -> known.put(signer.getHolder(), signer));
       offer.getSignersList().stream().filter(s -> !reached.contains(s.getHolder())).forEach(greet);
@@ -106,7 +111,10 @@ final class PanelSearch {
       List<Long> tried = onTrial;
       onTrial = List.of();
       tried.stream().filter(s -> !reached.contains(s)).forEach(signer -> lost(signer, now));
-      doWithout();
+      goAlone();
+    }
+    if (!onTrial.isEmpty() && panel.wanted().getPending() && now - trialBegan > PENDING_NANOS) {
+      goAlone();
     }
     known.keySet().removeIf(signer -> !isNeeded(signer));
     reached.retainAll(known.keySet());
@@ -141,8 +149,9 @@ final class PanelSearch {
   }
 
   /** A panel that cannot speed up a fence any more only puts the reserve at risk. */
-  private void doWithout() {
-    if (panel.wanted().getSignersCount() > 0 && well() < Panels.BLOCKING) {
+  private void goAlone() {
+    boolean alone = panel.wanted().getSignersCount() == 0 && !panel.wanted().getPending();
+    if (!alone && well() < Panels.BLOCKING) {
       panel.want(List.of());
       asks = 0;
     }

@@ -153,13 +153,12 @@ public final class PanelLinks implements Cosigner.Peers {
 
   @Override
   public void keepOnly(Set<Long> signers) {
-    if (!signers.containsAll(toSigners.keySet())) {
-      for (long signer : List.copyOf(toSigners.keySet())) {
-        if (!signers.contains(signer)) {
-          var unused = toSigners.remove(signer).channel().close();
-        }
+    for (var link : List.copyOf(toSigners.entrySet())) {
+      if (!signers.contains(link.getKey())) {
+        var unused = link.getValue().channel().close();
       }
     }
+    toSigners.keySet().retainAll(signers);
   }
 
   /** Those whose panel it is on then look for another signer. */
