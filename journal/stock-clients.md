@@ -15,6 +15,19 @@ The rule for one HTTP call is about 900 lines: the seal, frames, hand-overs to p
 
 The second is in, since a binding of that kind cannot forget a check. All seven pass `HopContract` unchanged.
 
+**It misses the aim of 0.9 of each plain client's rate.** Sixteen threads fetched 1,000 bytes over TLS from one guarded Tomcat. The plain clients had no agent and no certificate.
+This is one run of two rounds of 2 s, on a machine with a load of about 160, so only the size of the gap can be trusted.
+
+| Client | Plain, calls a second | Guarded | Plain, µs of CPU a call | Guarded |
+| --- | --- | --- | --- | --- |
+| The JDK's | 3,422; 5,426 | 6,526; 7,266 | 808; 318 | 203; 137 |
+| OkHttp | 7,548; 12,627 | 3,430; 3,825 | 331; 72 | 543; 290 |
+| Apache | 6,755; 14,941 | 2,859; 5,163 | 296; 50 | 648; 223 |
+| Feign | 7,712; 10,523 | 4,319; 6,269 | 242; 66 | 313; 135 |
+
+The JDK's plain client had not warmed up, so its row shows nothing. The others keep 0.3 to 0.6. The likely cause is the JDK's transport, which passes each call between threads where they read a socket themselves.
+So the first way is the next to build, for the blocking clients. WebFlux on Tomcat was not timed against Netty.
+
 What was not foreseen:
 
 - OkHttp failed 28 cases with needless labels. Okio is plumbing, but fills its pooled segments through Kotlin's `copyInto`, which is woven. Listing that helper as opaque would leak, as callers name it by a facade class that stays woven.
