@@ -21,6 +21,8 @@ A program that only installs the agent took 2.7 s, and 11 s of CPU. In a profile
 
 The thread's own time hardly moved, so a start on an idle machine is no shorter. An application's own use of those libraries also stays with the quick compiler.
 
+The weaver's own classes and the JDK's copy of ASM joined that list later. A start with 33 small kinds of work then took 16.7 and 17.1 s of CPU in place of 18.1 and 18.3, on three cores.
+
 ## Not taken
 
 - To exclude all methods gave 3.9 and 2.9 s. But HotSpot marks an excluded method for good, and `HashMap.get` would be one.

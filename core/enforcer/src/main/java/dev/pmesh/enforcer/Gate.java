@@ -492,6 +492,11 @@ public final class Gate {
     return process.isOneLabel();
   }
 
+  /** Runs a short step as soon as the process {@link #hasOneLabel}. It may hold a lock. */
+  public void whenOneLabel(Runnable step) {
+    process.whenOneLabel(step);
+  }
+
   /** The join of the labels that any zone of this enforcer has had. */
   public Label everHeld() {
     return zoneless.everHeld();

@@ -30,6 +30,7 @@ final class ProcessLabel {
   private @Nullable Policy latest;
   private volatile long firstVersion;
   private volatile boolean oneLabel;
+  private Runnable waiting = () -> {};
   private volatile Label floor = Label.PUBLIC;
   private Label everHeld = Label.PUBLIC;
 
@@ -58,6 +59,7 @@ final class ProcessLabel {
     if (policy.destination(service).oneLabel()) {
       floor = floor.join(everHeld);
       oneLabel = true;
+      whenOneLabel(waiting);
     }
     latest = policy;
     floor = floor.join(lacked);
@@ -88,6 +90,14 @@ final class ProcessLabel {
   /** The same object until it rises. */
   Label floor() {
     return floor;
+  }
+
+  /** It replaces any step that still waits. */
+  synchronized void whenOneLabel(Runnable step) {
+    waiting = oneLabel ? () -> {} : step;
+    if (oneLabel) {
+      step.run();
+    }
   }
 
   boolean isOneLabel() {

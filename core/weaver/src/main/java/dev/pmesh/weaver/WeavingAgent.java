@@ -14,6 +14,7 @@ import dev.pmesh.weaver.caches.CacheLibrary;
 import dev.pmesh.weaver.files.Mappings;
 import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.heap.HeapBarriers;
+import dev.pmesh.weaver.heap.OneLabel;
 import dev.pmesh.weaver.runtime.Installer;
 import dev.pmesh.weaver.tracing.Arrivals;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ public final class WeavingAgent extends JavaAgent {
   @Override
   public void start(@Nullable Class<?> application) {
     Installer.require();
+    OneLabel.noteAnEnforcer();
     if (application == null) {
       Author.recogniseCaller();
     } else {
@@ -40,7 +42,9 @@ public final class WeavingAgent extends JavaAgent {
     if (!Exits.everGuarded()) {
       Mappings.requireNone();
     }
-    return Exits.guard(gate)::close;
+    Exits exits = Exits.guard(gate);
+    OneLabel.follow(gate);
+    return exits::close;
   }
 
   @Override

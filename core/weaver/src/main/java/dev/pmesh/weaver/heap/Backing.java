@@ -110,6 +110,10 @@ final class Backing {
   final long[] arrays;
 
   final boolean isCache;
+  final boolean isWoven;
+
+  /** See {@link JdkWeaver#kindsOf}. */
+  final int kinds;
 
   /** See {@link Births#takesAMark}. */
   final boolean takesAMark;
@@ -155,6 +159,8 @@ final class Backing {
     this.type = type;
     this.isCache = Role.CACHE.covers(type);
     this.takesAMark = Births.takesAMark(type);
+    this.isWoven = base != type;
+    this.kinds = JdkWeaver.kindsOf(type);
     this.scratch = Scratch.includes(type);
     this.shadows = Shadows.of(type);
     this.ofJdk = base.getClassLoader() == null;

@@ -26,7 +26,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -107,8 +106,10 @@ final class Births {
     return type.getName().endsWith(BUILDER)
         || (Treatment.of(type.getName(), type.getClassLoader()) == Treatment.OPAQUE
             && !ConcurrentMap.class.isAssignableFrom(type)
-            && Stream.of(Role.CACHE, Role.SERVICE, Role.ADVISED, Role.INTERNER)
-                .noneMatch(role -> role.covers(type)));
+            && !Role.CACHE.covers(type)
+            && !Role.SERVICE.covers(type)
+            && !Role.ADVISED.covers(type)
+            && !Role.INTERNER.covers(type));
   }
 
   /** The {@linkplain JdkWeaver#kindsOf kinds} of all that may have one. */

@@ -113,7 +113,7 @@ final class CallWeaver {
     if (step.code() instanceof MethodInsnNode call && leavesWovenCode(call, body.loader)) {
       new CallWeaver(body, step, position, call).weave();
     } else if (step.code() instanceof InvokeDynamicInsnNode join
-        && HeapBarriers.IN_CODE
+        && HeapBarriers.areInCode()
         && join.name.startsWith("makeConcat")) {
       new CallWeaver(
               body,
@@ -163,7 +163,7 @@ final class CallWeaver {
   }
 
   private static boolean leavesWovenCode(MethodInsnNode call, ClassLoader loader) {
-    return (HeapBarriers.IN_CODE || !isOfPlainComputing(call.owner))
+    return (HeapBarriers.areInCode() || !isOfPlainComputing(call.owner))
         && Outline.find(call.owner, loader, type -> type.methods().contains(call.name + call.desc))
             == null;
   }

@@ -74,7 +74,7 @@ final class ClassWeaver {
         BlindRun.weave(body);
         continue;
       }
-      if (!HeapBarriers.IN_CODE) {
+      if (!HeapBarriers.areInCode()) {
         weaveOnlyTheWaysOut(body);
         continue;
       }

@@ -189,6 +189,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  public void watchShown(int kinds) {
+    noteShown(kinds);
+  }
+
+  @Override
   public long offset(Class<?> type, String field) {
     try {
       return rawOffset(type, field);

@@ -29,24 +29,17 @@ import org.slf4j.LoggerFactory;
 @AutoService(Weaving.class)
 public final class HeapBarriers implements Weaving {
   /**
-   * Whether fields, arrays and collections have barriers. {@code -Dpmesh.heap.barriers=false}
-   * leaves them out, so that computing costs what it does with no agent. It is not the default,
-   * since all work then has the label of all that the process has held. Use it for a service with
-   * {@code one_label}, which has that anyway. See journal/birth-stamps.md.
-   */
-  static final boolean IN_CODE = !"false".equals(System.getProperty("pmesh.heap.barriers"));
-
-  /**
    * Whether the JDK's containers have read barriers of their own. {@code
    * -Dpmesh.heap.containers=false} leaves them as they are. That spares all code, also gRPC's and
    * Kafka's, a load and a branch for each read of a collection. It is not the default, since a
    * serialiser or a template that walks into a shared list then gains no label. Use it only where
    * no framework is given shared objects. See journal/heap-barriers.md.
    */
-  static final boolean IN_CONTAINERS =
-      IN_CODE && !"false".equals(System.getProperty("pmesh.heap.containers"));
+  static final boolean IN_CONTAINERS = !"false".equals(System.getProperty("pmesh.heap.containers"));
 
   private static volatile boolean weaving;
+  private static volatile boolean inCode = true;
+  private static Runnable weaveTheLoaded = () -> {};
 
   @Override
   public void declare(Weaver weaver) {
@@ -57,15 +50,27 @@ public final class HeapBarriers implements Weaving {
   public void install(Instrumentation instrumentation) throws ReflectiveOperationException {
     weave(instrumentation);
     JdkNeeds.requireAll();
-    if (!IN_CODE) {
-      Custody.noteUnwoven("every class"); // No exemption can name it.
-      LoggerFactory.getLogger(HeapBarriers.class)
-          .info("pmesh.heap.barriers is false, so all work has the label of all that is held.");
-    }
     ContextChanges.start();
     KnownJvms.useHeadersIfTested(instrumentation);
     Memory.LINKED.start();
     MarkTable.searchOnlyIf(Memory.LINKED::isHashed);
+  }
+
+  /**
+   * Whether fields, arrays and collections get barriers. {@link OneLabel} may end that for good,
+   * also while a class is being woven.
+   */
+  static boolean areInCode() {
+    return inCode;
+  }
+
+  static void leaveOutFromNowOn() {
+    inCode = false;
+  }
+
+  /** A method that is running keeps its old code. */
+  static synchronized void weaveAgain() {
+    weaveTheLoaded.run();
   }
 
   /** The label of what scopes have returned to this thread, where no variable keeps it. */
@@ -102,11 +107,14 @@ public final class HeapBarriers implements Weaving {
     rehearse();
     instrumentation.addTransformer(transformer, true);
     NativeCall.allowWrapping(instrumentation, transformer);
-    retransform(
-        instrumentation,
-        Arrays.stream(instrumentation.getAllLoadedClasses())
-            .filter(transformer::covers)
-            .toArray(Class<?>[]::new));
+    weaveTheLoaded =
+        () ->
+            retransform(
+                instrumentation,
+                Arrays.stream(instrumentation.getAllLoadedClasses())
+                    .filter(transformer::covers)
+                    .toArray(Class<?>[]::new));
+    weaveTheLoaded.run();
   }
 
   /** Loading a class uses the JDK's containers, so what their barriers run is loaded first. */
@@ -206,11 +214,12 @@ public final class HeapBarriers implements Weaving {
       }
       try {
         if (isOfJdk(loader)) {
-          return ofJdk.contains(name) ? JdkWeaver.weave(file) : null;
+          boolean wanted = inCode ? ofJdk.contains(name) : JdkWeaver.TOOLS.containsKey(name);
+          return wanted ? JdkWeaver.weave(file) : null;
         }
         return switch (Treatment.of(name, loader)) {
           case WOVEN -> ClassWeaver.weave(file, requireNonNull(loader), loaded);
-          case OPAQUE -> IN_CODE ? ArrayCasts.weave(file, loaded != null) : null;
+          case OPAQUE -> inCode ? ArrayCasts.weave(file, loaded != null) : null;
           case PLUMBING -> null;
         };
       } catch (AnalyzerException | RuntimeException | LinkageError e) {

@@ -45,6 +45,9 @@ public abstract class Hooks extends SlowPaths {
   /** The {@linkplain JdkWeaver#kindsOf kinds} of the JDK's containers that have had a cell. */
   private static int kindsWithCells;
 
+  /** And those that a framework has been {@link Shown}. */
+  private static int kindsShown;
+
   @SuppressWarnings({"StaticAssignmentInConstructor", "this-escape"})
   protected Hooks(Class<?> sealed) {
     SEALED[0] = sealed;
@@ -60,6 +63,14 @@ public abstract class Hooks extends SlowPaths {
     if ((kinds & ~kindsWithCells) != 0) {
       synchronized (Hooks.class) {
         kindsWithCells |= kinds;
+      }
+    }
+  }
+
+  protected static void noteShown(int kinds) {
+    if ((kinds & ~kindsShown) != 0) {
+      synchronized (Hooks.class) {
+        kindsShown |= kinds;
       }
     }
   }
@@ -348,7 +359,7 @@ public abstract class Hooks extends SlowPaths {
   }
 
   // The JDK's containers and frameworks have the next hooks in their own code, which all code
-  // inlines. So each tests one header and no more.
+  // inlines. So each tests one header, and leaves the rest to a call.
 
   /** One of the JDK's containers is read, maybe by code that is not woven. */
   @Inline
@@ -386,6 +397,14 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
+  /** The same for a kind that requests make, and that mostly has a mark. */
+  @Inline
+  public static void readMarkedInJdk(Object container, int kind) {
+    if (!isOwnOrBlank(container)) {
+      readKindSlowly(container, kind);
+    }
+  }
+
   @OutOfLine
   private static void readKindSlowly(Object container, int kind) {
     if (!isReadable(container) && (kindsWithCells & kind) != 0 && mayHaveAHash(container)) {
@@ -395,7 +414,7 @@ public abstract class Hooks extends SlowPaths {
 
   @Inline
   public static void readKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if (mayBeStamped(map)) {
+    if (!isOwnOrBlank(map)) {
       readKeySlowly(map, key, kind);
     }
   }
@@ -530,7 +549,7 @@ public abstract class Hooks extends SlowPaths {
 
   @OutOfLine
   private static void takeSlowly(@Nullable Object item, Object container, int kind) {
-    if ((kindsWithCells & kind) != 0 && item != null && !isAValue(item)) {
+    if ((kindsShown & kind) != 0 && item != null && !isAValue(item)) {
       slow.onTakeInJdk(item, container);
     }
   }
@@ -544,7 +563,7 @@ public abstract class Hooks extends SlowPaths {
 
   @OutOfLine
   private static void writeSlowly(Object container, int kind) {
-    if ((kindsWithCells & kind) != 0 && mayHaveAHash(container)) {
+    if ((kindsShown & kind) != 0 && mayHaveAHash(container)) {
       slow.onWriteInJdk(container);
     }
   }
@@ -558,7 +577,7 @@ public abstract class Hooks extends SlowPaths {
 
   @OutOfLine
   private static void writeKeySlowly(Object map, @Nullable Object key, int kind) {
-    if ((kindsWithCells & kind) != 0) {
+    if ((kindsShown & kind) != 0) {
       slow.onWriteKeyInJdk(map, key);
     }
   }
@@ -784,9 +803,14 @@ public abstract class Hooks extends SlowPaths {
   @Inline
   public static @Nullable Object leave(@Nullable Object entered) {
     if (entered != null) {
-      ((Runnable) entered).run();
+      leaveSlowly(entered);
     }
     return null;
+  }
+
+  @OutOfLine
+  private static void leaveSlowly(Object entered) {
+    ((Runnable) entered).run();
   }
 
   @OutOfLine
@@ -804,6 +828,7 @@ public abstract class Hooks extends SlowPaths {
     slow.onStoreVariable(value, variables, slot);
   }
 
+  @OutOfLine
   public static void stepVariable(Object variables, int slot) {
     slow.onStepVariable(variables, slot);
   }

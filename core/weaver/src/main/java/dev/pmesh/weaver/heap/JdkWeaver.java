@@ -438,9 +438,10 @@ final class JdkWeaver {
   /** A set or a view reads its map, which is of another kind. */
   private static InsnList readContents(String type) {
     int kind = type.endsWith("/HashSet") ? 0 : kindOf(type);
+    String hook = type.equals("java/util/ArrayList") ? "readMarkedInJdk" : "readKindInJdk";
     return kind == 0
         ? onContents(type, Code.hook("readInJdk"))
-        : onContents(type, Code.number(kind), Code.hook("readKindInJdk"));
+        : onContents(type, Code.number(kind), Code.hook(hook));
   }
 
   private static InsnList onContents(String type, AbstractInsnNode... barrier) {

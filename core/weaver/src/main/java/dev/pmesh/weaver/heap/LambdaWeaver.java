@@ -60,7 +60,7 @@ final class LambdaWeaver {
         pointAtABridge(lambda, site);
       }
     }
-    if (bound && HeapBarriers.IN_CODE && !isCarried(lambda, body.loader)) {
+    if (bound && HeapBarriers.areInCode() && !isCarried(lambda, body.loader)) {
       wrappers.add(Code.site(new Closure(body.position(step), shape)));
       wrappers.add(Code.hook("capture"));
     }

@@ -27,6 +27,9 @@ record Loan(Object argument, @Nullable Object before, Site site, @Nullable Loan 
 
   /** Gives what to run after the call. */
   static Loan of(Object argument, int terms, Site site, @Nullable Loan others) {
+    if (argument.getClass().isArray() && Array.getLength(argument) == 0) {
+      return new Loan(argument, argument, site, others); // All code may share it, for toArray.
+    }
     if (terms == TO_WRITE) {
       Backing.writeThrough(argument, site);
       return new Loan(argument, null, site, others);

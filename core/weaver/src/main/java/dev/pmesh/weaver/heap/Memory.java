@@ -21,6 +21,9 @@ interface Memory {
    */
   void watchKinds(int kinds);
 
+  /** Has those of these kinds look whether they were {@link Shown}. */
+  void watchShown(int kinds);
+
   /** Whether this JVM's headers have room for {@linkplain Headers marks}. */
   boolean hasRoomForMarks();
 

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.runtime.PerClass;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
@@ -21,10 +22,10 @@ final class ReflectedFields {
   /** Apart, since a site remembers where its holders have their shadow. */
   private static final Sites STATIC_SITES = new Sites();
 
-  private static final ClassValue<Optional<Site>> CONTENTS =
-      new ClassValue<>() {
+  private static final PerClass<Optional<Site>> CONTENTS =
+      new PerClass<>() {
         @Override
-        protected Optional<Site> computeValue(Class<?> type) {
+        protected Optional<Site> workOut(Class<?> type) {
           return Optional.ofNullable(Outline.of(type))
               .map(own -> new Site(REFLECTION, "a collection of " + own.name(), own.name()));
         }
@@ -59,13 +60,13 @@ final class ReflectedFields {
     Backing backing = Backing.of(value.getClass());
     // The JDK's commonest containers look for their own stamps, key by key.
     if (value.getClass().isArray()
-        || (!backing.isInert()
-            && !isWoven(value.getClass())
-            && JdkWeaver.kindsOf(value.getClass()) == 0
-            && !backing.isCache)) {
+        || (!backing.isInert() && !backing.isWoven && backing.kinds == 0 && !backing.isCache)) {
       Actor.pass(Stamps.inTheTable(value));
     }
-    CONTENTS.get(source.getDeclaringClass()).ifPresent(site -> Shown.show(value, site));
+    Site site = CONTENTS.get(source.getDeclaringClass()).orElse(null);
+    if (site != null) {
+      Shown.show(value, backing, site);
+    }
   }
 
   static void write(Field field, @Nullable Object holder) {

@@ -115,7 +115,7 @@ abstract class Routes extends PlainObjects {
       if (next == null ? after != null : after == null || after.type != next.getClass()) {
         break;
       }
-      if (next == null || stop.stamped
+      if ((next == null || stop.stamped)
           ? !isWritableByKey(each) && !stamp(each, stop, site)
           : mayBeStamped(each)) {
         break;

@@ -62,7 +62,7 @@ final class ShadowWeaver {
   private ShadowWeaver() {}
 
   static boolean isNeededBy(ClassNode type) {
-    return HeapBarriers.IN_CODE
+    return HeapBarriers.areInCode()
         && type.fields.stream()
             .anyMatch(
                 field ->
@@ -85,7 +85,7 @@ final class ShadowWeaver {
         type.fields.stream()
             .anyMatch(field -> (field.access & (ACC_STATIC | ACC_FINAL | ACC_SYNTHETIC)) == 0);
     for (MethodNode method : type.methods) {
-      if (changes && method.name.equals(Code.CONSTRUCTOR)) {
+      if (changes && HeapBarriers.areInCode() && method.name.equals(Code.CONSTRUCTOR)) {
         method.instructions.insert(
             Code.of(Code.load(0), Code.hook("birth"), shadow(type, PUTFIELD)));
       }

@@ -16,10 +16,15 @@ final class Shown {
   private Shown() {}
 
   static void show(Object holder, Site site) {
-    Backing backing = Backing.of(holder.getClass());
+    show(holder, Backing.of(holder.getClass()), site);
+  }
+
+  static void show(Object holder, Backing backing, Site site) {
     if (backing.isContainer() || holder.getClass().isArray()) {
       Object contents = backing.innermost(holder);
-      if (JdkWeaver.kindsOf(contents.getClass()) != 0) {
+      int kinds = contents == holder ? backing.kinds : JdkWeaver.kindsOf(contents.getClass());
+      if (kinds != 0) {
+        Memory.LINKED.watchShown(kinds);
         if (HeaderStamps.show(contents)) {
           return;
         }

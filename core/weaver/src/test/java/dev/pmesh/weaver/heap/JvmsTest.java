@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
 
 import dev.pmesh.agent.AgentJar;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.MeshFixture;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -71,25 +76,66 @@ class JvmsTest {
     assertThat(KnownJvms.isTested(21, "amd64", flags + "-XX:+UseJVMCICompiler")).isFalse();
   }
 
-  public static final class WithNoBarriers {
+  /** Unless it is alone, a second enforcer starts before the policy asks for one label. */
+  public static final class WithOneLabel {
     static String last = "";
 
+    static final class Note {
+      String text = "";
+
+      void keep(String more) {
+        text = more;
+        last = more;
+      }
+    }
+
     public static void main(String[] args) throws Exception {
+      boolean isAlone = Boolean.getBoolean("alone");
       MeshFixture mesh = new MeshFixture() {};
-      mesh.assertDoesNotRaise(() -> last = "tea");
-      mesh.request(() -> last = mesh.readReligion());
-      assertThat(
-              Stamps.ofAll(
-                  FieldSite.holderOfStatics("dev/pmesh/weaver/heap/JvmsTest$WithNoBarriers")
-                      .intern()))
-          .isNull();
-      mesh.assertRaises(() -> assertThat(last).isEqualTo("a faith"));
+      Note note = new Note();
+      if (!isAlone) {
+        mesh.mesh.enforcer("ranker");
+      }
+      OneLabel.follow(mesh.gate);
+      mesh.assertDoesNotRaise(() -> note.keep("tea"));
+      assertThat(HeapBarriers.areInCode()).isTrue();
+
+      mesh.mesh.apply(
+          MeshFixture.POLICY.replace("carrier: true", "carrier: true, one_label: true"));
+      mesh.request(() -> note.keep(mesh.readReligion()));
+      for (Thread thread : Thread.getAllStackTraces().keySet()) {
+        if (thread.getName().equals(OneLabel.THREAD)) {
+          thread.join();
+        }
+      }
+      mesh.assertRaises(() -> assertThat(note.text).isEqualTo("a faith"));
+
+      // Another service's write shows whether the loaded code still has barriers.
+      Enforcer later = mesh.mesh.enforcer("ranker");
+      Note other = new Note();
+      inAZone(later, mesh.religion, () -> other.keep("a faith"));
+      assertThat(Stamps.ofAll(other) == null).isEqualTo(isAlone);
+      inAZone(
+          later,
+          Label.PUBLIC,
+          () -> {
+            assertThat(other.text).isEqualTo("a faith");
+            assertThat(Zone.current().label().covers(mesh.religion)).isTrue();
+          });
       System.exit(0);
+    }
+
+    private static void inAZone(Enforcer enforcer, Label label, Runnable step) {
+      try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+          Scope zone = enforcer.gate().open(label, "a test", null).attach()) {
+        step.run();
+      }
     }
   }
 
-  @Test
-  void withNoBarriersAllWorkHasAllLabelsThoughThePolicyDoesNotAskForThat() throws Exception {
-    assertSucceeds(WithNoBarriers.class, "-Dpmesh.heap.barriers=false");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneLabelTakesTheBarriersOutOnlyWhereNoOtherEnforcerHasRun(boolean isAlone) throws Exception {
+    assertSucceeds(WithOneLabel.class, "-Dalone=" + isAlone, "-XX:TieredStopAtLevel=1");
   }
 }

@@ -52,9 +52,13 @@ final class Keeper {
   }
 
   /** It equals nothing, and has another thread take the step whenever it is compared. */
-  @SuppressWarnings({"EqualsHashCode", "EqualsBrokenForNull"})
   Object probe(Step meanwhile) {
     return new Object() {
+      @Override
+      public int hashCode() {
+        return 0;
+      }
+
       @Override
       public boolean equals(Object other) {
         try {

@@ -165,4 +165,16 @@ class NeedlessLabelsTest extends MeshFixture {
     assertThat(mesh.audit().get(0).trail())
         .anyMatch(rise -> rise.origin().contains("Stats.slowest, written by "));
   }
+
+  @Test
+  void anEmptyArrayThatOnlyGivesToArrayItsTypeHasNoLabel() throws Exception {
+    for (String[] shared : List.of(new String[0], new String[1])) {
+      request(() -> assertThat(List.of(readReligion()).toArray(shared)).hasSize(1));
+      request(
+          () -> {
+            assertThat(List.of().toArray(shared)).hasSameSizeAs(shared);
+            assertThat(sendTo("ranker").contains("religion")).isEqualTo(shared.length > 0);
+          });
+    }
+  }
 }

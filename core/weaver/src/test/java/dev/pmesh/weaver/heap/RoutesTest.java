@@ -112,7 +112,7 @@ class RoutesTest extends PlacesFixture {
               each.setStringValue(readReligion());
             }
           });
-      assertRaises(() -> keeper.<ListValue.Builder>kept().build());
+      assertRaises(() -> keeper.<ListValue.Builder>kept().getValuesCount());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.testkit.TestMesh;
+import dev.pmesh.weaver.heap.OneLabel;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -51,7 +52,7 @@ public final class ComputeBenchmark {
     LABELLED_DATA,
     /** Each request is of one of many members, so labels differ. */
     CONSENT,
-    NO_BARRIERS
+    ONE_LABEL
   }
 
   private record Result(long checksum, double nanos) {}
@@ -62,8 +63,13 @@ public final class ComputeBenchmark {
   private ComputeBenchmark(Side side) {
     this.side = side;
     String consent = side == Side.CONSENT ? "consent: {ads: opt_out}\n" : "";
+    String policy =
+        side == Side.ONE_LABEL ? POLICY.replace("true}", "true, one_label: true}") : POLICY;
     this.enforcer =
-        side == Side.NO_AGENT ? null : TestMesh.start(POLICY + consent).enforcer("ranker");
+        side == Side.NO_AGENT ? null : TestMesh.start(policy + consent).enforcer("ranker");
+    if (enforcer != null) {
+      OneLabel.follow(enforcer.gate());
+    }
   }
 
   /** With no argument, it runs each side. */
@@ -106,7 +112,6 @@ public final class ComputeBenchmark {
     command.addAll(List.of("-XX:+UseSerialGC", "-Xms512m", "-Xmx1g"));
     if (side != Side.NO_AGENT) {
       command.add(AgentJar.option());
-      command.add("-Dpmesh.heap.barriers=" + (side != Side.NO_BARRIERS));
     }
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(ComputeBenchmark.class.getName(), side.name()));
