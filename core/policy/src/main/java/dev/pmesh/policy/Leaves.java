@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leaves of a {@link MemberSet}. A <i>block</i> is 1,024 consecutive keys. A leaf's words are
@@ -122,6 +123,10 @@ final class Leaves {
 
   /** With some keys and without others. Both are in order, and may repeat a key. */
   static byte[] with(byte[] leaf, int place, long[] added, long[] removed) {
+    byte[] flipped = flipped(leaf, added, removed);
+    if (flipped != null) {
+      return flipped;
+    }
     long[] old = keys(leaf);
     long[] keys = new long[old.length + added.length];
     int size = 0;
@@ -136,6 +141,30 @@ final class Leaves {
       }
     }
     return pack(place, keys, size);
+  }
+
+  /** The usual change among consecutive ids: bits of a leaf that is one bitmap, and stays so. */
+  private static byte @Nullable [] flipped(byte[] leaf, long[] added, long[] removed) {
+    if (word(leaf, 0) != 1
+        || length(leaf) != 1 + DENSE
+        || !areIn(word(leaf, 1), added)
+        || !areIn(word(leaf, 1), removed)) {
+      return null;
+    }
+    byte[] next = leaf.clone();
+    for (long key : added) {
+      set(next, 2 + wordOf(key), word(next, 2 + wordOf(key)) | (1L << key));
+    }
+    for (long key : removed) {
+      set(next, 2 + wordOf(key), word(next, 2 + wordOf(key)) & ~(1L << key));
+    }
+    return removed.length == 0 || size(next) > DENSE ? next : null;
+  }
+
+  private static boolean areIn(long block, long[] ascending) {
+    return ascending.length == 0
+        || (ascending[0] >>> BLOCK_BITS == block
+            && ascending[ascending.length - 1] >>> BLOCK_BITS == block);
   }
 
   /** It overwrites the keys. */

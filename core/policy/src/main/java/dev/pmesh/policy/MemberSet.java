@@ -102,7 +102,14 @@ final class MemberSet {
     if (size == 0) {
       return has ? NO_KEYS : keys;
     }
-    return Arrays.stream(keys).filter(key -> contains(key) == has).toArray();
+    long[] some = new long[keys.length];
+    int count = 0;
+    for (long key : keys) {
+      if (contains(key) == has) {
+        some[count++] = key;
+      }
+    }
+    return Arrays.copyOf(some, count);
   }
 
   /** With some keys, and without others. */
@@ -145,6 +152,9 @@ final class MemberSet {
       int from = next;
       while (place() == place) {
         next++;
+      }
+      if (next == from) {
+        return NO_KEYS;
       }
       long[] some = new long[next - from];
       Arrays.setAll(some, i -> keys[(int) order[from + i]]);

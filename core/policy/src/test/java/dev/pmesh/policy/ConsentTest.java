@@ -373,6 +373,26 @@ class ConsentTest {
         .hasMessageContaining("malformed");
   }
 
+  /** Labels carry the digest, so it must not depend on how a leaf came to be. */
+  @Test
+  void aBitmapThatGrowsAndShrinksKeyByKeyHasTheDigestOfItsKeys() {
+    MemberSet set = MemberSet.EMPTY;
+    for (long size = 1; size <= 40; size++) {
+      set = set.with(Map.of(size * 20, true));
+      assertThat(set.digest).isEqualTo(multiplesOf20(size).digest);
+    }
+    assertThat(set.with(Map.of(1L << 26, true, 21L, true)).size).isEqualTo(42);
+    for (long size = 40; size > 0; size--) {
+      set = set.with(Map.of(size * 20, false));
+      assertThat(set.digest).isEqualTo(multiplesOf20(size - 1).digest);
+    }
+  }
+
+  private static MemberSet multiplesOf20(long count) {
+    return MemberSet.EMPTY.with(
+        LongStream.rangeClosed(1, count).map(i -> i * 20).toArray(), MemberSet.NO_KEYS);
+  }
+
   @Test
   void choicesOfTheThirdFormatStillOpen() {
     // The set -ads: a leaf with 5 and 6, then the key 2000 added, and 6 removed.
