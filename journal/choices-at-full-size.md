@@ -32,6 +32,7 @@ The limit for 18 million UUIDs is their 288 MB of keys and checks, which go to t
 ## What failed
 
 - **A root with 18 million UUIDs could not stop.** It reads its own disk to bid farewell, and Ratis kept the closed state machine, so two ledgers and a warden did not fit. It collected garbage for ever. A closed replica now lets go of its ledger.
+- **A mapped file saved nothing at first,** and a restarted root ran out of memory. I had assumed that protobuf wraps a direct buffer, and version 4.36 copies it. `StoredState` now keeps the two large fields beside the message.
 - Ratis purges only after 1,024 entries, and caches 200 MB of log. With entries of 3 MB, both had to come down.
 - I expected an import of UUIDs to give as many exceptions as rows, and it gave 1.6% more. One hash in 64 has the top bits of a padded number, so it takes the old path and brings that number along.
 
@@ -42,3 +43,17 @@ With a single request under way, a change would wait for the 250 ms of the editi
 
 ## Figures
 
+[The manual](../docs/consent.md#figures) has today's, from the tester's drivers. The changes were measured together, and each figure once.
+
+| 18 million | Before | After | Goal |
+| --- | --- | --- | --- |
+| Import of integers | Over 10 minutes | 15 s, or 8 s from a program | 60 s |
+| Import of UUIDs | Failed | 39 and 49 s; 74 and 85 s at a load of over 100 on 19 cores | 60 s |
+| Elections meanwhile | 100 | None in five runs | None |
+| Bytes a withdrawal to an enforcer: integers; UUIDs | 280; 4,492 | 6; 17 | 100 |
+| Restart of all: integers; UUIDs | 26; 86 s, the latter with 3.9 million | 11; 17 s | 10 s: missed |
+
+The restart's figure includes two commands' JVMs. With UUIDs a cold start reads, copies, sends, hashes and writes the 288 MB in turn, since each start founds a new log. That is read from the code, not profiled.
+
+**Sending keys moved work to the enforcers, which I had not counted.** A leaf that arrives is only stored, while a key made its leaf be listed and packed again: 1 ms and 2 MB of garbage for an edition of 250.
+With 2,000 enforcers on ten cores, the first round of `ConsentBenchmark` then had a median of 46 s, and the enforcers took 7.4 of the cores. Flipping the bit in a copy of the bitmap takes 0.18 ms and 220 KB, mostly for the copies of branches.

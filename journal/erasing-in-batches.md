@@ -18,3 +18,11 @@ Her records in topics and keyed state are as before.
 
 ## Figures
 
+One run each with `consent erase --file`, in one database whose tables have 100 rows, on 19 cores with a load of over 100.
+
+| Members | Tables | Of those with their rows | Time |
+| --- | --- | --- | --- |
+| 1,000 | 2,500 | 250 | 46 s, while the shapes were still read three times, and a sampler ran |
+| 1,000 | 10,000 | All | 160 s, and 35 s of the command's CPU |
+
+25,000 tables were not tried: enrolling each further 2,500 took longer, from 1 to over 3 minutes. In proportion they would take 400 s at that load, so the goal is not shown. Databases are still visited one after another.
