@@ -15,6 +15,8 @@ They go only if no other enforcer has started in the JVM, since its data's stamp
 
 To gain `one_label` is a tightening, and to lose it needs the owners, as before.
 
+On a local cluster, 8,000 calls of a method that stores a byte took 3 µs in a service with `one_label`, and 37 in one without. That is one run of each.
+
 **Not built:** a word in the policy for an engine with no agent. `Agent.doWithout()` is still the program's own choice. It needs a new field in the stored policy, and so a new format.
 
 **Test.** `JvmsTest.oneLabelTakesTheBarriersOutOnlyWhereNoOtherEnforcerHasRun`.

@@ -34,6 +34,8 @@ The worst kinds are futures (15 times, at about 0.5 µs for a chain of four), lo
 
 With only the quick compiler, the ranking went from 5.7 times to 1.7, and with its profiling from 5.6 to 2.9.
 
+The project's own benchmark has no exemption and the default options, and shows no gain. Its labelled mean was 1.89, 1.73 and 1.52 on the busy machine, against 1.6 before on a quieter one.
+
 The six kinds of the first design did not move: their mean was 1.99 and 1.89 before, and 2.04, 2.24 and 1.89 after, with the default options. One more run after gave 3.6.
 In the slow runs the first kinds were timed before the optimising compiler had reached them. It sometimes spent over a second on one bitmap loop, in 100 to 180 KB of code.
 The end of a loan was then moved out of line, and four runs of four had no such compilation. That is too few to prove the cause.
