@@ -38,6 +38,8 @@ The delay starts at 6 ms and follows the races. My first rule aimed at two wins 
 
 An unguarded client gets the same for a lookup by a unique column. It asks for the oldest transaction once a second.
 
+**A lease that came late was of no use.** A statement went only while the lease lasted, about 0.3 s from its question. So a primary that took longer to answer got nothing but questions. It is enough that the lease lasted beyond the statement's call, as for one that is delayed on its way.
+
 ## Each way in which lateness opened a connection
 
 Only the first two were seen in a run, and not apart. The others were read in the code.
@@ -53,7 +55,8 @@ Only the first two were seen in a run, and not apart. The others were read in th
 | Three pipes that were slow to open diverted everything for 10 s | A timeout or a refused connection does not count |
 | The witness of a last commit renewed a lapsed lease on a connection of its own | Through the pipe |
 
-**The price** is two idle backends for each client. A standby's keeper read all of `pg_stat_activity` forty times a second, which those would have made dear. It now does so only before a vote.
+**The price** is two idle backends for each client. At first they were opened at once, and with 50 clients in one starved process their handshakes held up the primary's pipes for 25 s. A process now opens four a second, after its primary has answered, and their arithmetic has left the loop.
+ A standby's keeper read all of `pg_stat_activity` forty times a second, which those would have made dear. It now does so only before a vote.
 
 ## Wake-ups
 

@@ -4,6 +4,7 @@ import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.ReadLease;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.ServerClock;
+import dev.pmesh.protocol.HolderClock;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class Copies {
 
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private record Held(Request request, Schema schema, ReadLease lease) {}
+  private record Held(Request request, Schema schema, ReadLease lease, long since) {}
 
   private final Primary primary;
   private final ServerClock clock;
@@ -51,7 +52,7 @@ final class Copies {
       return;
     }
     if (lease.endsWithin(Duration.ZERO)) {
-      held.add(new Held(request, schema, lease));
+      held.add(new Held(request, schema, lease, HolderClock.nanos()));
     } else {
       primary.send(request);
     }
@@ -98,6 +99,9 @@ final class Copies {
                 hedging.noteHorizon(schema, row.getLong(2));
               }
               release(this::sendUnlessLate);
+              if (!held.isEmpty() && !renewing) {
+                renew(held.get(0).lease, held.get(0).schema);
+              }
             },
             failure -> {
               primary.heed(failure);
@@ -118,8 +122,11 @@ final class Copies {
   private void sendUnlessLate(Held one) {
     if (one.request.isLate(System.nanoTime())) {
       one.request.giveUp(Failures.late());
+    } else if (one.lease.lastedBeyond(one.since)) {
+      // As if it had been sent in time, and delayed. Else a slow primary would get nothing.
+      primary.send(one.request);
     } else {
-      send(one.request, one.schema, one.lease);
+      held.add(one);
     }
   }
 }

@@ -220,6 +220,8 @@ final class Dialer {
 
     MeshTls(Path credentials) {
       this.credentials = credentials;
+      // A handshake's arithmetic would hold up the statements of all clients.
+      setUseWorkerThread(true);
     }
 
     @Override

@@ -70,6 +70,7 @@ final class Primary {
   private final List<Pipe> unrouted = new ArrayList<>();
   private @Nullable Route route;
   private boolean doubted = true;
+  private boolean reached;
   private boolean looking;
   private boolean ticking;
   private boolean closed;
@@ -138,7 +139,7 @@ final class Primary {
       standbys.close();
       return;
     }
-    if (route != null && usable) {
+    if (route != null && usable && reached) {
       standbys.tick(route, now);
     }
     Loop.runOnBeat(TICK_MILLIS, this::tick);
@@ -161,6 +162,7 @@ final class Primary {
   }
 
   void answered() {
+    reached = true;
     misses = 0;
   }
 

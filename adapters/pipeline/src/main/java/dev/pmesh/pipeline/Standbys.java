@@ -1,5 +1,7 @@
 package dev.pmesh.pipeline;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,10 +21,15 @@ final class Standbys implements Pipe.Owner {
 
   private static final Duration NEVER_IDLE = Duration.ofDays(365);
 
+  /** Handshakes are dear in a process that has just started, and no statement waits for these. */
+  private static final long APART_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static long anyOpensFrom = System.nanoTime();
+
   private final Dialer dialer;
-  private final Map<InetSocketAddress, Pipe> pipes = new HashMap<>();
+  private final BiMap<InetSocketAddress, Pipe> pipes = HashBiMap.create();
   private List<Pipe> both = List.of();
-  private long opensFrom = System.nanoTime();
+  private final Map<InetSocketAddress, Long> opensFrom = new HashMap<>();
 
   Standbys(Dialer dialer) {
     this.dialer = dialer;
@@ -52,7 +59,10 @@ final class Standbys implements Pipe.Owner {
       }
     }
     for (InetSocketAddress server : route.standbys()) {
-      if (!pipes.containsKey(server) && now - opensFrom >= 0) {
+      if (!pipes.containsKey(server)
+          && now - opensFrom.getOrDefault(server, now) >= 0
+          && now - anyOpensFrom >= 0) {
+        anyOpensFrom = now + APART_NANOS;
         Pipe pipe = new Pipe(this);
         pipes.put(server, pipe);
         pipe.open(dialer, server, route.settings(), true);
@@ -73,9 +83,12 @@ final class Standbys implements Pipe.Owner {
 
   @Override
   public void ended(Pipe pipe, @Nullable Throwable cause) {
-    pipes.values().remove(pipe);
+    long rest = REST_NANOS + ThreadLocalRandom.current().nextLong(REST_NANOS);
+    InetSocketAddress server = pipes.inverse().remove(pipe);
+    if (server != null) {
+      opensFrom.put(server, System.nanoTime() + rest);
+    }
     both = List.of();
-    opensFrom = System.nanoTime() + REST_NANOS + ThreadLocalRandom.current().nextLong(REST_NANOS);
   }
 
   void close() {

@@ -75,6 +75,12 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
               first,
               () -> clients.put(1, "sikh", "religion").get(),
               new Answer(List.of("[sikh]"), List.of("religion")));
+
+          // Each lease is over by the time it arrives.
+          link.delay(500);
+          for (int i = 0; i < 2; i++) {
+            assertThat(clients.ask("app", Clients.READ, 99L).get().rows()).isEmpty();
+          }
         });
   }
 

@@ -54,6 +54,11 @@ public final class ReadLease {
     return HolderClock.nanos() + time.toNanos() - endNanos >= 0;
   }
 
+  /** Whether no other primary had committed anything by a time of the {@link HolderClock}. */
+  public boolean lastedBeyond(long nanos) {
+    return nanos - endNanos < 0;
+  }
+
   /** Call before {@link #REMAINING} is sent. */
   public Question asking() {
     long asked = HolderClock.nanos();
