@@ -87,9 +87,11 @@ class RoutesTest extends PlacesFixture {
     for (boolean seals : new boolean[] {false, true}) {
       request(
           () -> {
+            String faith = readReligion();
+            Object value = seals ? Sealed.of(faith) : faith;
             List<Object> own = new LinkedList<>();
             keeper.keep(own);
-            own.add(seals ? Sealed.of(readReligion()) : readReligion());
+            own.add(value);
           });
       request(
           () -> {
