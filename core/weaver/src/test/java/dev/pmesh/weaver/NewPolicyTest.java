@@ -160,7 +160,7 @@ class NewPolicyTest {
           return;
         }
         zone.join(Label.decode(photos), "albums");
-        allowed(events.prepare(zone, zone.label(), item)).seal(item);
+        byte[] unused = allowed(events.prepare(zone, zone.label(), item)).seal(item);
         allowed(member.exit().beginResting(zone, zone.label(), HandOver::close)).close();
       }
     }
