@@ -23,7 +23,6 @@ record KafkaNode(ControllerServer controller, BrokerServer broker, GroupCommit c
   static KafkaNode of(KafkaConfig config, GroupCommit commit) {
     QuickRequests.install();
     LargePackets.install();
-    FollowersFirst.install();
     var folders =
         KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaNode.class), "");
     QuorumConfig quorum = config.quorumConfig();
