@@ -52,6 +52,15 @@ With 60% withheld, the old consumer still kept up, at 131; 623 ms. The new one's
 
 The batch's zone has the categories of all, which its size and order can show, and no member. A single record gives its zone its member, since it may be parked from there.
 
+One consumer upserted batches of 500 by JDBC, on ten cores, in three passes of one process. Nobody had withdrawn.
+
+| | Records a second | Records a call | Its CPU a record, last pass |
+| --- | --- | --- | --- |
+| No consent in the policy | 47,225; 44,948; 40,209 | 500 | 6.6 µs |
+| Consent, sealed | 29,543; 34,286; 38,314 | 500 | 11.0 µs |
+
+That is **0.76 at the median, against a goal of 0.8,** and was still rising as code was compiled. A handler that does not take its records sealed is divided as before.
+
 A batch that is not sealed also cost too much. Each record's member was joined to the roster so far, and the whole roster was then judged again, which is quadratic. Categories are now judged as they widen, and the members once.
 
 **What failed.**

@@ -69,6 +69,42 @@ Nine producers sent 10,000 events a second, and the rule was switched every 4 s.
 | Round trips of 2 ms | 52 → 53, 54 → 44, 66 → 42, 60 → 51 | 2.8 → 2.9 |
 | Loopback | 23 → 26, 22 → 21, 21 → 21, 23 → 16 | 4.2 → 4.3 |
 
+## A second search
+
+The fleet's emit was 25 ms, so I tried what was left. Three brokers with two fetchers a leader, 36 producers and 24 consumers ran on ten cores, at 60,000 events a second and with round trips of 2 ms. The variant changed every 3 s.
+
+A follower's round was 5.1 ms: 4.1 to fetch, 0.2 to append and 0.8 to sync. A write was held for 9.1, or 1.8 rounds, and took 11.4 from its producer and back. An emit is one and a half of those, since it first waits for the request before it. So the earlier account holds. Lingering and the disk are each about 1 ms of it.
+
+| Mean of five medians, first run | Wait, ms | Brokers' cores | Clients' cores |
+| --- | --- | --- | --- |
+| Before | 19.8 | 4.5 | 1.3 |
+| **At most a few commits a second** | **18.6** | **4.2** | 1.3 |
+| The leader answers a follower before the writes that it releases | 20.4 | 4.6 | 1.3 |
+| Both | 17.9 | 4.3 | 1.3 |
+| No beat | 21.3 | 4.6 | 1.3 |
+| Followers' fetches on the network threads | 21.3 | 4.4 | 1.3 |
+| Two connections a producer, in turns of 5 ms | 22.0 | 4.7 | 1.6 |
+
+A second run met a noisy host. These are its medians in ms, without its worst round. All but the first row have few commits.
+
+| | Four rounds | Brokers' cores in the first |
+| --- | --- | --- |
+| Before | 19.6; 18.8; 25.9; 29.2 | 4.5 |
+| **Few commits** | **16.3; 17.9; 23.2; 25.9** | 4.3 |
+| Five connections a producer, in turns of 3 ms | 18.3; 26.4; 44.3; 190 | 4.2 |
+| A fixed beat of 8 ms | 23.3; 23.8; 24.7; 41.7 | 3.3 |
+| Of 10 ms | 21.6; 38.1; 19.7; 40.4 | 3.2 |
+| Of 12 ms | 19.5; 56.1; 29.3; 37.4 | 3.3 |
+
+- **Only the commits' pace is kept.** A consumer committed after each batch, and those were a tenth of the brokers' writes. The rig's consumers made two a second, and the adapter's make four. It gains 1 to 3 ms, which is near the noise, and costs a crash a quarter second more of repeats.
+- I expected more connections to save a third. They cost the clients up to half as much CPU again, and collapsed when the host took cores away, which is a fleet's usual state.
+- I expected a long beat to put producers and followers in step, so that each write takes one beat. It saved a quarter of the brokers' CPU, and no time.
+- The patch that answers followers first is the commit "Try answering a follower before the writes that its fetch releases". A leader spends only 0.3 ms on a fetch, so there was little to gain.
+
+**The limit of 5 ms is missed by three to four times.** What stands in the way is that a fetch is both a follower's acknowledgement and its only way to get records, so a write waits for a round and then through one. Leaders that push would save 0.8 rounds of each write, or about 6 ms of an emit by arithmetic.
+
+In the stand-in, with 9,800 events a second, a broker that lost 60% of its time for 20 s failed no request. Their p99 was 96 ms, against 35 when calm. Its death 10 s later failed none either, but it may still have been standing aside.
+
 ## Connections
 
 Every queue now has a share of each topic. An instance writes to one queue, and as a rule reads from one. With a queue for each tenth of the fleet, every queue has a tenth's connections and requests.
