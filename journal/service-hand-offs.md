@@ -102,6 +102,18 @@ Several loops cost 30% more, because a loop that is behind shares its wake-ups a
 steady. My first threshold was therefore too low. An instance now gets a second loop at about 3,000 such requests a second. Whether that
 raises the capacity of 32 cores, I have not measured.
 
+### Short tasks stay on the loop
+
+With real computing, the baseline handed a quarter of its tasks to the pool though no loop was full: any 2 ms of unbroken work counted as over half a core. Each task also read its thread's CPU clock, which took 18 µs a request.
+Tasks now get what the loop's other work leaves of three quarters of a core, and that clock is read every 50 ms.
+
+| The baseline at 6,000 a second on 32 cores, for each request | Workers' µs; their wake-ups | Loops' and workers' µs | All wake-ups of both |
+| --- | --- | --- | --- |
+| Before, one run | 162; 0.82 | 1,135 | 3.35 |
+| After, two runs on another machine of the kind | 2; 0.01 and 1; 0.00 | 1,027 and 980 | 3.42 and 3.57 |
+
+So it saved about a tenth of that CPU, and no wake-up: a loop that hands nothing over sleeps more often. The p99 stayed at 44 ms. The guarded side still hands over 0.7 tasks a request, as its busiest loops do reach the limit.
+
 ### Not built
 
 - **One long stream for a peer's calls.** An earlier prototype gained nothing by itself. A stream also has one zone, so its label would
