@@ -18,6 +18,14 @@ A trace of each of the guard's queries, with its backend's CPU, showed what one 
 With 221 clients, the old way comes to an estimated 40 to 60 core-seconds on a machine with some three cores to spare, which is the fleet's figure. That is arithmetic, since its logs are gone.
 A cold client also takes 250 to 350 ms for each TLS handshake, and three of those came in series. Now the pipe for writes opens while the server is verified.
 
+| One run each, on ten cores | Before | Now |
+| --- | --- | --- |
+| `slow-shard.json`, 14 clients: requests lost by the kill | 718 | 92, nearly all in one second |
+| 100 clients in one JVM, 1,000 statements a second: seconds until none is late | 11.5 | 6.5 |
+| The same: connections to the new primary within 13 s | 1,104 | 567 |
+
+The second rig was not committed. Its clients share one event loop for all their handshakes, and the server used under two cores, so it shows the connections better than the time. Both ran before the last two fixes of the pipes.
+
 Statements are still planned anew, since their text holds the server's stamp. Verifying over the pipe would save the last connection, but would state the rules of a takeover twice.
 
 **While another copy is away,** a death still lasts until one of the two is back. The one that is left may lack a commit that only those had, so only a fourth copy could change that. What can shrink is the time for which a copy is away.
@@ -38,6 +46,8 @@ The first rule was the brokers': 25 points more withheld than from both peers, f
 
 The handover needed no rewind. But it took the keepers 1.5 s on those full cores, and the clients 2 s more, before the changes above. A write that waits 110 ms is better off than one that meets a failover, and one second of failures is already over the 0.1% that 30 s allow.
 So `Shortage` moves the role only where staying fails requests too: the machine has no idle time left, or loses three quarters. The heir's machine must have room, as in a ring it already has a primary.
+
+In one more run the machine was that full, the role moved after 6 s, and 98.8% completed. So a handover still costs its shard two to three seconds there.
 
 **So a goal is missed.** With 60% withheld in slices, writes keep a p99 of about 110 ms, which is over twice the calm one. A handover would have to take under about 0.3 s to mend that, and PostgreSQL's promotion with the standby's change of timeline takes that alone.
 

@@ -88,7 +88,7 @@ final class Hedging {
   Request cover(Request request, @Nullable Schema schema, Repeat repeat) {
     Followers known = followers;
     long now = System.nanoTime();
-    if (known == null || known.schema != schema || known.pipes != primary.standbys()) {
+    if (known == null || known.schema != schema || !known.pipes.equals(primary.standbys())) {
       if (!primary.standbys().isEmpty() && now - verifiesFrom >= 0) {
         verifiesFrom = now + VERIFYING.toNanos();
         Followers next = new Followers(schema, primary.standbys());

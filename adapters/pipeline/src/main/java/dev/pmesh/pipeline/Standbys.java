@@ -35,7 +35,7 @@ final class Standbys implements Pipe.Owner {
     this.dialer = dialer;
   }
 
-  /** Empty unless both are open. It stays the same object for as long as both last. */
+  /** Empty unless both are open. */
   List<Pipe> both() {
     return both;
   }

@@ -14,9 +14,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -199,7 +201,9 @@ final class PrimaryFinder {
   private boolean askLookout(String address, Server server) {
     for (ShardDataSource.Lookout lookout : server.traffic.lookouts) {
       try {
-        note(address, Uninterruptibles.getUninterruptibly(lookout.ask(TERM, PATIENCE), PATIENCE));
+        Future<List<String>> answer = lookout.ask(TERM, PATIENCE);
+        note(
+            address, Objects.requireNonNull(Uninterruptibles.getUninterruptibly(answer, PATIENCE)));
         return true;
       } catch (ExecutionException | TimeoutException e) {
         // A connection of its own will tell why.
