@@ -57,3 +57,6 @@ The restart's figure includes two commands' JVMs. With UUIDs a cold start reads,
 
 **Sending keys moved work to the enforcers, which I had not counted.** A leaf that arrives is only stored, while a key made its leaf be listed and packed again: 1 ms and 2 MB of garbage for an edition of 250.
 With 2,000 enforcers on ten cores, the first round of `ConsentBenchmark` then had a median of 46 s, and the enforcers took 7.4 of the cores. Flipping the bit in a copy of the bitmap takes 0.18 ms and 220 KB, mostly for the copies of branches.
+The three rounds then had medians of 34, 4.3 and 3.7 s, with a p99 of 5.9 s in the last and no lapsed lease. **So the goal of 1 s is missed there.**
+Enforcers took 6.6 cores, wardens 2.4 and roots 0.5, of ten. That is 0.8 ms of an enforcer for each of four editions a second, if all four were made, of which applying is under a quarter. The rest was not profiled.
+Each edition's fence needs all 2,000, so full cores become a queue. A fleet gives each enforcer its own, and has not run this.
