@@ -103,3 +103,16 @@ On real processes (`PanelTest`: nine enforcers, three zones, nftables, a machine
 With 180 enforcers on 30 declared machines, all had panels within about 30 s of a slow start, and their 1,080 connections carried no byte in 15 calm seconds. After the control plane was killed, they worked for 80 to 89 s.
 
 The simulation runs the production code. With four editions a second, it requires 6 s after the loss of an instance, a machine or a zone's enforcers. It requires 75 s of work after the control nodes have died within 2 s, with or without a zone.
+
+## What it costs at rest
+
+Measured once each on a crowded machine, a minute after the start, so the code was cold. Only the counts mean much.
+
+| Wake-ups a second of an idle control node | Before | After |
+| --- | --- | --- |
+| Its two lease threads | 41 | 25 |
+| The warden's two helpers | 20 | 1 |
+| All its threads | 302 | 249 |
+
+Its CPU did not fall measurably: about 40 ms a second without the compilers, most of it gRPC's for Raft's heartbeats, trial commits and the audit's pulls.
+An idle enforcer's lease thread took 4 ms a second for one renewal, and its wills 0.7 ms. Leases still travel by gRPC. Plain frames, as the audit and panels have, are the next thing to try.
