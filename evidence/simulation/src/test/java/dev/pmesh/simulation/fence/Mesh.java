@@ -93,9 +93,9 @@ final class Mesh {
     return machines > 0;
   }
 
-  /** Of an enforcer or a control node, by the digit that ends its name. */
+  /** Of an enforcer, by the digit that ends its name. */
   Signer site(String name) {
-    int number = Character.getNumericValue(name.charAt(name.length() - 1));
+    int number = Integer.parseInt(name.substring(name.length() - 1));
     return Signer.newBuilder()
         .setAddress(name)
         .setMachine("machine" + number % machines)
