@@ -97,12 +97,13 @@ On real processes (`PanelTest`: nine enforcers, three zones, nftables, a machine
 | A zone, from the wardens only. It went on working, and obeyed the withdrawal. | 3.8 |
 | An enforcer with two of its signers | 3.7 |
 | A zone | 3.8 |
-| A zone, while the roots' leader is frozen | 4.7 |
+| A zone, while the roots' leader is frozen | 4.7; in another run 5.7 |
 | An enforcer with three of its signers | Not before the cut was healed |
 
 With 180 enforcers on 30 declared machines, all had panels within about 30 s of a slow start, and their 1,080 connections carried no byte in 15 calm seconds. After the control plane was killed, they worked for 80 to 89 s.
 
 The simulation runs the production code. With four editions a second, it requires 6 s after the loss of an instance, a machine or a zone's enforcers. It requires 75 s of work after the control nodes have died within 2 s, with or without a zone.
+About 2,800 runs on this code found no violation. Nine of ten rules, taken out one at a time, each gave one. The tenth, that an old panel stays on record until its last slice ends, needs a transfer that no run had, so `HeldPanelTest` has it.
 
 ## What it costs at rest
 
