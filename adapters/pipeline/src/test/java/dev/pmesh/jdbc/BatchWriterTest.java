@@ -201,7 +201,7 @@ class BatchWriterTest extends OnDatabase {
     assertThatThrownBy(() -> notes.newBatch().add(1L, "x")).isInstanceOf(RefusedException.class);
     try (var zone = site.enter("app")) {
       assertThatThrownBy(() -> notes.newBatch().add(1.5, "x")).hasMessageContaining("key");
-      assertThatThrownBy(() -> notes.newBatch().add(1L, new StringBuilder()))
+      assertThatThrownBy(() -> notes.newBatch().add(1L, new Object()))
           .isInstanceOf(IllegalArgumentException.class);
     }
   }
