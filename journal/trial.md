@@ -34,6 +34,6 @@ That covers links and exits. It was wrong to expect it to cover the rest:
 The price is precision. A statement's label comes from its words, and rows have none. To make up for that, a write that holds more than its table's sources is a finding.
 Keeping one label for each table in the process would have given every reader of a name the faith that another request wrote, which is the needless label again.
 
-The first walk under load closed the tables while a trial still ran, to show it shut out. It was, but it stayed in its consumer group, and Spring's stock error handler dropped the events that it could not store. So trials are stopped first, like plain instances.
+The first walk under load closed the tables while a trial still ran, to show it shut out. It was, but it stayed in its consumer group, and Spring's stock error handler dropped the events that it could not store. Its consumer now [leaves the group](bugs/shut-out-trial-drops-events.md).
 
 Only the chosen options were built. A trial reports no counts of flows, as the search for earlier copies takes those to be complete.

@@ -11,6 +11,7 @@ import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * In place of {@link MeshFilter} in an instance on trial. It runs each request in a zone and tells
- * the trial of the reply, but turns nobody away and holds nothing back. It needs no TLS.
+ * the trial of the reply, but turns nobody away and holds nothing back. It needs no TLS. It reads
+ * no body, so that may have any field.
  */
 public final class TrialFilter extends HttpFilter {
   private final transient Enforcer enforcer;
@@ -69,10 +71,10 @@ public final class TrialFilter extends HttpFilter {
     Link caller = enforcer.boundary().publicLink(Objects.requireNonNullElse(hinted, plain));
     Visit visit = new Visit(zone, caller, hinted != null);
     request.setAttribute(Visit.class.getName(), visit);
-    RequestInput sent = RequestInput.of(request);
+    RequestInput sent = RequestInput.withUnreadBody(new AnyContainer(request));
     var unused = input.admit(sent, caller, zone, hinted == null && edge != null);
     try {
-      serve(visit, sent.request(), response, chain);
+      serve(visit, request, response, chain);
     } finally {
       if (!request.isAsyncStarted()) {
         zone.end();
@@ -94,6 +96,18 @@ public final class TrialFilter extends HttpFilter {
           trial.left(visit.caller.name());
         }
       }
+    }
+  }
+
+  /** Only Tomcat could be asked whether a stream of HTTP/2 has a body. Its headers must do. */
+  private static final class AnyContainer extends HttpServletRequestWrapper {
+    AnyContainer(HttpServletRequest request) {
+      super(request);
+    }
+
+    @Override
+    public String getProtocol() {
+      return "HTTP/1.1";
     }
   }
 

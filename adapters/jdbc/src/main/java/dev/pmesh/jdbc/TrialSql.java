@@ -2,7 +2,7 @@ package dev.pmesh.jdbc;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.reflect.Reflection;
+import com.google.common.reflect.TypeToken;
 import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.enforcer.Trial;
 import dev.pmesh.enforcer.exits.Pass;
@@ -11,7 +11,10 @@ import dev.pmesh.policy.Qualifier;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TrialSql {
   private static final int MOST_CHARS_KEPT = 4 << 20;
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+
+  /** Code casts to a driver's own interfaces, and Spring looks for those of its proxies. */
+  private static final ClassValue<Class<?>[]> INTERFACES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?>[] computeValue(Class<?> plain) {
+          return TypeToken.of(plain).getTypes().interfaces().rawTypes().stream()
+              .filter(type -> Modifier.isPublic(type.getModifiers()) && !type.isSealed())
+              .filter(type -> type.getModule().isExported(type.getPackageName()))
+              .toArray(Class<?>[]::new);
+        }
+      };
 
   private final Trial trial;
   private final Qualifier database;
@@ -43,7 +59,7 @@ public final class TrialSql {
 
   /** The same connection, but that the trial hears of each statement that it runs. */
   public Connection watch(Connection plain) {
-    return Reflection.newProxy(Connection.class, new Watcher(plain, null, null));
+    return (Connection) new Watcher(plain, null, null).proxy();
   }
 
   private void ran(String sql) {
@@ -53,6 +69,12 @@ public final class TrialSql {
         .asMap()
         .computeIfAbsent(sql, text -> NamedTables.of(text, policy, database))
         .tell(trial);
+  }
+
+  /** Whether a closed table has turned away a read or a write that came past the guard. */
+  private static boolean isForGuards(SQLException failure) {
+    return INSUFFICIENT_PRIVILEGE.equals(failure.getSQLState())
+        && String.valueOf(failure.getMessage()).contains(" guard");
   }
 
   /** Stands for a connection, or for a statement of one. */
@@ -65,6 +87,11 @@ public final class TrialSql {
       this.plain = plain;
       this.connection = connection;
       this.prepared = prepared;
+    }
+
+    Object proxy() {
+      Class<?> type = plain.getClass();
+      return Proxy.newProxyInstance(type.getClassLoader(), INTERFACES.get(type), this);
     }
 
     @Override
@@ -89,10 +116,13 @@ public final class TrialSql {
       try (Pass watched = Pass.withoutData()) {
         result = method.invoke(plain, args);
       } catch (InvocationTargetException e) {
+        if (e.getCause() instanceof SQLException failure && isForGuards(failure)) {
+          trial.shutOut();
+        }
         throw e.getCause();
       }
       return connection == null && Statement.class.isAssignableFrom(method.getReturnType())
-          ? Reflection.newProxy(method.getReturnType(), new Watcher(result, proxy, sql))
+          ? new Watcher(result, proxy, sql).proxy()
           : result;
     }
   }

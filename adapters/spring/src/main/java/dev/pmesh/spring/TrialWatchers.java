@@ -28,8 +28,7 @@ import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
 import org.springframework.core.env.Environment;
-import org.springframework.http.client.ClientHttpRequestInterceptor;
-import org.springframework.http.client.ClientHttpResponse;
+import org.springframework.http.client.ClientHttpRequestInitializer;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
@@ -145,37 +144,18 @@ public final class TrialWatchers {
   static class Blocking {
     @Bean
     static BeanPostProcessor pmeshWatchedRestClients(ApplicationContext beans) {
-      ClientHttpRequestInterceptor watcher = watcher(calls(beans));
+      ClientHttpRequestInitializer watcher = TrialRequests.Binding.watcher(calls(beans));
       return new BeanPostProcessor() {
         // RestTemplate is on its way out of Spring, and still in wide use.
         @SuppressWarnings("removal")
         @Override
         public Object postProcessAfterInitialization(Object bean, String name) {
           if (bean instanceof RestClient.Builder builder) {
-            builder.requestInterceptor(watcher);
+            builder.requestInitializer(watcher);
           } else if (bean instanceof RestTemplate template) {
-            template.getInterceptors().add(watcher);
+            template.getClientHttpRequestInitializers().add(watcher);
           }
           return bean;
-        }
-      };
-    }
-
-    private static ClientHttpRequestInterceptor watcher(Supplier<TrialCalls> calls) {
-      return (request, body, next) -> {
-        Zone zone = Zone.find().orElse(null);
-        if (zone == null) {
-          return next.execute(request, body);
-        }
-        calls.get().begin(zone, request.getURI(), request.getHeaders());
-        String hint = null;
-        // The client's socket is no exit of its own.
-        try (Pass watched = Pass.withoutData()) {
-          ClientHttpResponse response = next.execute(request, body);
-          hint = response.getHeaders().getFirst(Trial.HEADER);
-          return response;
-        } finally {
-          calls.get().end(zone, request.getURI(), hint);
         }
       };
     }

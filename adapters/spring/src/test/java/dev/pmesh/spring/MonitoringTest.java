@@ -7,12 +7,22 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.testkit.TestMesh;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -20,15 +30,22 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.actuate.info.InfoContributor;
+import org.springframework.boot.actuate.web.exchanges.InMemoryHttpExchangeRepository;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
 import org.springframework.boot.availability.ReadinessState;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.health.contributor.Health;
+import org.springframework.boot.health.contributor.HealthIndicator;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.env.MapPropertySource;
+import org.springframework.mock.web.MockHttpServletRequest;
+import org.springframework.mock.web.MockHttpServletResponse;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 
 /** Actuator on a port of its own, in a process whose sockets are guarded and that holds a faith. */
@@ -37,9 +54,18 @@ class MonitoringTest {
       Policies.DATING
           .replace(
               "destinations:\n", "destinations:\n  management: {kind: sink, purposes: [ads]}\n")
-          .replace("sources:\n", "sources:\n  management: []\n  route:GET /actuator/**: []\n");
+          .replace(
+              "sources:\n",
+              """
+              sources:
+                management: []
+                route:GET /actuator/**: []
+                route:GET /search: [religion]
+              """);
 
   @AutoClose private static final TestMesh mesh = TestMesh.start(POLICY);
+  private static final AtomicReference<String> disk = new AtomicReference<>("UP");
+  private static final AtomicBoolean detailed = new AtomicBoolean();
   private static Exits guard;
   private static ConfigurableApplicationContext app;
 
@@ -51,17 +77,48 @@ class MonitoringTest {
     InfoContributor lastFaith(Pages pages) {
       return info -> info.withDetail("last", pages.last.get());
     }
+
+    @Bean
+    HealthIndicator disk() {
+      return () -> Health.status(disk.get()).build();
+    }
+
+    @Bean
+    HealthIndicator latest(Pages pages) {
+      return () ->
+          Health.up().withDetail("last", detailed.get() ? pages.last.get() : "nobody").build();
+    }
+
+    @Bean
+    InMemoryHttpExchangeRepository exchanges() {
+      return new InMemoryHttpExchangeRepository();
+    }
   }
 
   @RestController
   static class Pages {
     final AtomicReference<String> last = new AtomicReference<>("nobody");
+    private final List<String> faiths = new CopyOnWriteArrayList<>();
     private final Enforcer enforcer;
     private final MeterRegistry meters;
 
-    Pages(Enforcer enforcer, MeterRegistry meters) {
+    Pages(Enforcer enforcer, MeterRegistry meters, PrometheusRegistry prometheus) {
       this.enforcer = enforcer;
       this.meters = meters;
+      Gauge.builder("listed.now", faiths, List::size).register(meters);
+      FunctionCounter.builder("listed.ever", faiths, List::size).register(meters);
+      FunctionTimer.builder("listed.time", faiths, List::size, List::size, TimeUnit.SECONDS)
+          .register(meters);
+      GaugeWithCallback.builder()
+          .name("listed_back")
+          .callback(it -> it.call(faiths.size()))
+          .register(prometheus);
+      FunctionCounter.builder("answer", this, pages -> 42).register(meters);
+    }
+
+    @GetMapping("/search")
+    String search(@RequestParam("faith") String faith) {
+      return "found";
     }
 
     @GetMapping("/name")
@@ -75,6 +132,7 @@ class MonitoringTest {
       enforcer.enter("edit-faith").close();
       String faith = new StringBuilder("rekauq").reverse().toString();
       last.set(faith);
+      faiths.add(faith);
       meters.counter("views", "faith", faith).increment();
       meters.counter("of." + faith).increment();
       meters.counter("believers").increment();
@@ -96,18 +154,30 @@ class MonitoringTest {
                 "pmesh.kafka=127.0.0.1:1",
                 "management.server.address=127.0.0.1",
                 "management.server.port=0",
-                "management.endpoints.web.exposure.include=health,info,prometheus",
+                "management.endpoints.web.exposure.include=*",
+                "management.endpoint.info.cache.time-to-live=1h",
+                "management.endpoint.health.group.members.include=latest",
+                "management.endpoint.health.group.members.show-details=always",
+                "management.endpoint.health.group.readiness.include=readinessState,disk",
+                "management.endpoint.health.group.liveness.include=livenessState",
+                "management.endpoint.health.status.order=fatal,down,out-of-service,degraded,up",
+                "management.endpoint.health.status.http-mapping.fatal=500",
+                "management.endpoint.health.status.http-mapping.out-of-service=503",
                 "management.endpoint.health.probes.enabled=true",
                 "management.endpoint.health.probes.add-additional-paths=true")
             .run();
     guard = Exits.guard(enforcer.gate());
-    assertThat(manage("/actuator/info")).contains(" 200", "nobody");
+    assertThat(manage("/actuator/health/members")).contains(" 200", "nobody");
+    assertThat(manage("/actuator/httpexchanges")).contains(" 200");
+    assertThat(manage("/actuator/prometheus"))
+        .contains("listed_now", "listed_ever", "listed_time", "listed_back");
     assertThat(visit("/name")).contains(" 200", "Ann");
     assertThat(visit("/faith")).contains(" 403").doesNotContain("quaker");
   }
 
   @AfterEach
   void restore() {
+    disk.set("UP");
     mesh.restoreLeases();
     mesh.apply(POLICY);
   }
@@ -159,7 +229,8 @@ class MonitoringTest {
     assertThat(manage("/actuator/prometheus"))
         .contains(" 200", "names_total 1", "http_server_requests", "jvm_memory", "pmesh_trial 0")
         .containsPattern("pmesh_lease_seconds [1-9]")
-        .doesNotContain("quaker", "believers");
+        .contains("answer_total 42")
+        .doesNotContain("quaker", "believers", "listed_");
 
     mesh.dropLeases();
     assertThat(visit("/name")).contains(" 503");
@@ -175,8 +246,56 @@ class MonitoringTest {
   }
 
   @Test
+  void aStateOfTheApplicationsOwnHasTheCodeThatItIsMappedTo() throws IOException {
+    disk.set("FATAL");
+    assertThat(visit("/readyz")).contains(" 503", "DOWN").doesNotContain("FATAL");
+    disk.set("DEGRADED");
+    assertThat(visit("/readyz")).contains(" 200").doesNotContain("DEGRADED");
+  }
+
+  @Test
+  void probesAreFoundUnderTheServletsPathAndAtAGroupsOwn() throws Exception {
+    var settings = app.getEnvironment().getPropertySources();
+    settings.addFirst(
+        new MapPropertySource(
+            "moved",
+            Map.of(
+                "management.server.port", "",
+                "spring.mvc.servlet.path", "/api",
+                "management.endpoint.health.group.liveness.additional-path", "server:/healthz")));
+    Probes probes = new Probes(app, app.getBean(Enforcer.class), false);
+    settings.remove("moved");
+    for (String path : List.of("/actuator/health/readiness", "/healthz", "/readyz")) {
+      var request = new MockHttpServletRequest("GET", "/api" + path);
+      request.setServletPath("/api");
+      request.setPathInfo(path);
+      var response = new MockHttpServletResponse();
+      probes.doFilter(request, response, (in, out) -> out.getWriter().print("passed on"));
+      assertThat(response.getContentAsString()).as(path).contains("UP");
+    }
+  }
+
+  @Test
+  void whatSpringHasRecordedOfRequestsIsNotPublic() throws IOException {
+    visit("/search?faith=quaker");
+    assertThat(manage("/actuator/httpexchanges")).doesNotContain("quaker").contains(" 403");
+    assertThat(manage("/actuator/loggers/ROOT")).contains(" 200");
+  }
+
+  @Test
+  void aReplyThatActuatorHasCachedKeepsItsLabel() throws IOException {
+    for (int i = 0; i < 2; i++) {
+      assertThat(manage("/actuator/info")).doesNotContain("quaker").contains(" 403");
+    }
+  }
+
+  @Test
   void anyOtherEndpointIsChecked() throws IOException {
-    assertThat(manage("/actuator/info")).contains(" 403").doesNotContain("quaker");
+    detailed.set(true);
+    assertThat(manage("/actuator/health/members")).contains(" 403").doesNotContain("quaker");
+    detailed.set(false);
+    assertThat(manage("/actuator/metrics")).doesNotContain("quaker");
+    assertThat(manage("/actuator/metrics/views")).doesNotContain("quaker");
     assertThat(manage("/actuator/health")).contains(" 200", "UP");
     assertThat(manage("/actuator/health/liveness")).contains(" 200");
   }

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.internal.trial.Findings;
 import dev.pmesh.enforcer.internal.trial.Reporter;
 import dev.pmesh.policy.Kind;
@@ -11,7 +12,9 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,7 @@ public final class Trial {
   private final Gate gate;
   private final Findings findings;
   private final @Nullable Reporter reporter;
+  private final Set<Zone> shutOut = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
   /** Whether the second label keeps data with the first from a place where that may go. */
   private final PerVersion<LoadingCache<List<Label>, Boolean>, RuntimeException> closes =
@@ -130,6 +134,16 @@ public final class Trial {
    */
   public void untraced(String source, String rule) {
     var unused = gate.observeUntraced(Label.PUBLIC, source, rule, "");
+  }
+
+  /** A store that only enforcers may use has turned this thread's work away. */
+  public void shutOut() {
+    Zone.find().map(Zone::request).ifPresent(shutOut::add);
+  }
+
+  /** Whether that has happened to some work, which only an enforcer can then finish. */
+  public boolean wasShutOut(Zone work) {
+    return shutOut.contains(work.request());
   }
 
   /** This service's name and a label, for another trial. It names no member. */

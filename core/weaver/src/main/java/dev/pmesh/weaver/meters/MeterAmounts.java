@@ -51,6 +51,11 @@ public final class MeterAmounts implements Weaving {
 
     weaver.advise(
         MICROMETER + "core.instrument.internal.DefaultGauge", named("value"), Sample.class);
+    for (String kind : List.of("cumulative.Cumulative", "step.Step")) {
+      String function = MICROMETER + "core.instrument." + kind + "Function";
+      weaver.advise(function + "Counter", named("count"), Sample.class);
+      weaver.advise(function + "Timer", namedOneOf("count", "totalTime"), Sample.class);
+    }
     var writes = namedOneOf("inc", "dec", "mark", "update", "set", "observe");
     for (String meter : List.of("Counter", "Meter", "Histogram")) {
       weaver.advise(DROPWIZARD + meter, writes.and(takesArguments(1)), Add.class);
@@ -82,7 +87,7 @@ public final class MeterAmounts implements Weaving {
   }
 
   /**
-   * A gauge's function runs apart from its reader, and the gauge gains what that reads. A scrape
+   * A meter's function runs apart from its reader, and the meter gains what that reads. A scrape
    * can then leave it out, and a publisher in no zone gets no number.
    */
   static final class Sample {
@@ -95,13 +100,17 @@ public final class MeterAmounts implements Weaving {
     @Advice.AssignReturned.ToReturned
     static double exit(
         @Advice.This Object gauge, @Advice.Enter Object apart, @Advice.Return double value) {
-      Mark.give(gauge);
-      ((Scope) apart).close();
-      if (Custody.peekZone() == null && Mark.lacking(gauge) != null) {
+      leave(gauge, apart);
+      if (Custody.peekZone() == null && Mark.lacking(gauge) != null && Meters.withholds()) {
         return Double.NaN;
       }
       Read.exit(gauge);
       return value;
+    }
+
+    static void leave(Object meter, Object apart) {
+      Mark.give(meter);
+      ((Scope) apart).close();
     }
   }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.exits.Literals;
+import dev.pmesh.enforcer.internal.carry.Running;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.caches.Ledger;
@@ -96,7 +97,13 @@ public final class Meters implements Weaving {
       Mark.take(ID.of(meter), ORIGIN);
     }
     return Label.PUBLIC.covers(label)
-        || (Custody.current().hasZone() && !isForABinder() && Custody.gain(label, ORIGIN));
+        || (Custody.current().hasZone() && !isForABinder() && Custody.gain(label, ORIGIN))
+        || !withholds();
+  }
+
+  /** A process on trial keeps all its meters, as dashboards and alerts rest on them. */
+  static boolean withholds() {
+    return Running.trial() == null;
   }
 
   /** A binder looks for its own meters, in whichever request first uses its client. */

@@ -28,6 +28,7 @@ public final class Scrapes implements Weaving {
   static final String COLLECTOR = "io.micrometer.prometheusmetrics.MicrometerCollector";
   static final String METRIC = "io.prometheus.metrics.core.metrics.StatefulMetric";
   static final String INFO = "io.prometheus.metrics.core.metrics.Info";
+  private static final String WITH_CALLBACK = "io.prometheus.metrics.core.metrics.%sWithCallback";
   private static final Members METADATA = new Members("getMetadata");
   private static final Members NAME = new Members("getName");
   private static final ThreadLocal<@Nullable Scraping> CURRENT = new ThreadLocal<>();
@@ -48,6 +49,9 @@ public final class Scrapes implements Weaving {
     for (String collector : List.of(COLLECTOR, METRIC, INFO)) {
       weaver.adviseIfPresent(collector, named("collect"), Collect.class);
     }
+    for (String kind : List.of("Counter", "Gauge", "Summary")) {
+      weaver.adviseIfPresent(WITH_CALLBACK.formatted(kind), named("collect"), CallBack.class);
+    }
   }
 
   /** Whether the numbers that this thread has read will be dropped, so that it need not gain. */
@@ -55,6 +59,7 @@ public final class Scrapes implements Weaving {
     Scraping scraping = CURRENT.get();
     if (scraping == null
         || scraping.collectors == 0
+        || !Meters.withholds()
         || !Zone.find().map(zone -> zone.mayNotReply(label)).orElse(true)
         || scraping.call != DirectCall.current()) {
       return false;
@@ -95,6 +100,24 @@ public final class Scrapes implements Weaving {
         all.forEach(snapshot -> scraping.withheld.add(nameOf(snapshot)));
       }
       scraping.withholdsCollector &= --scraping.collectors > 0;
+    }
+  }
+
+  /** As a {@linkplain MeterAmounts.Sample gauge's function}, the callback runs apart. */
+  static final class CallBack {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      Collect.enter();
+      return MeterAmounts.Sample.enter();
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.This Object collector,
+        @Advice.Enter Object apart,
+        @Advice.Return @Nullable Object collected) {
+      MeterAmounts.Sample.leave(collector, apart);
+      Collect.exit(collector, collected);
     }
   }
 

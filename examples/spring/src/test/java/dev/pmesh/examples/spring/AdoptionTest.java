@@ -98,11 +98,12 @@ class AdoptionTest {
           assertThat(pmesh.run(1, "policy", "apply", enforcing))
               .as("the trial can still read the tables")
               .contains("not fenced", "member in profiles");
-          trial.stop();
           pmesh.run("sql", "enrol", "profiles", "--url=" + url);
+          assertThat(load.get(trialPort, FAITH)).startsWith("500").doesNotContain("quaker");
           assertThat(load.get(FAITH)).startsWith("403");
           assertThatThrownBy(() -> count("member")).hasStackTraceContaining("answers only a guard");
           load.moveTo(guardedPort);
+          trial.stop();
 
           pmesh.run("policy", "approve", "observing.yaml", "--owner=privacy");
           pmesh.run("policy", "apply", "observing.yaml");

@@ -67,7 +67,12 @@ final class Load implements AutoCloseable {
 
   /** The status and the body, or the failure. */
   String get(String path) {
-    URI uri = URI.create("http://127.0.0.1:" + port + path);
+    return get(port, path);
+  }
+
+  /** The same, past the balancer. */
+  String get(int instance, String path) {
+    URI uri = URI.create("http://127.0.0.1:" + instance + path);
     try {
       var response =
           client.send(
