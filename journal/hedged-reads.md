@@ -35,6 +35,7 @@ Two things must hold of a standby's answer, and `Hedging` gives the reasons.
 No lease is needed: another primary would be one of those two servers, and each says that it is a standby. So lookups go on while the primary is dead, until one of them is promoted.
 
 The delay starts at 6 ms and follows the races. My first rule aimed at two wins in three, and halved the delay every 2 s. By arithmetic, 200 clients would then have added a third to a shard's packets with no gain. It now aims at four in five, and halves every 5 s. The table was measured with the first rule.
+With the second, and all else on this page, one run gave the starved shard's reads 9.7 and 31.7 ms, and 30 new connections. All requests completed, with a p99 of 74 ms against 70 before the fault and 26 after it.
 
 An unguarded client gets the same for a lookup by a unique column. It asks for the oldest transaction once a second.
 

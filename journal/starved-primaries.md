@@ -24,7 +24,8 @@ A cold client also takes 250 to 350 ms for each TLS handshake, and three of thos
 | 100 clients in one JVM, 1,000 statements a second: seconds until none is late | 11.5 | 6.5 |
 | The same: connections to the new primary within 13 s | 1,104 | 567 |
 
-The second rig was not committed. Its clients share one event loop for all their handshakes, and the server used under two cores, so it shows the connections better than the time. Both ran before the last two fixes of the pipes.
+The second rig was not committed. Its clients share one event loop for all their handshakes, and the server used under two cores, so it shows the connections better than the time. Both ran before the last two fixes of the pipes. After those, the study lost 102.
+On cores that other work had filled many times over, a smaller run of it still lost 765 of 2,234 in 15 s.
 
 Statements are still planned anew, since their text holds the server's stamp. Verifying over the pipe would save the last connection, but would state the rules of a takeover twice.
 
