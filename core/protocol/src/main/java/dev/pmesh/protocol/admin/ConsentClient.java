@@ -3,6 +3,7 @@ package dev.pmesh.protocol.admin;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Choice;
@@ -22,7 +23,9 @@ import dev.pmesh.protocol.wire.MemberReport;
 import dev.pmesh.protocol.wire.PackedChoices;
 import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.StampedChoice;
+import io.grpc.Channel;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -332,7 +335,7 @@ public final class ConsentClient {
               .setStamped(Histories.at(now.getStretches().getCurrent(), now.getNumber()));
       filling.accept(batch, now);
       try {
-        return call(COMMIT, root -> root.change(batch.build()));
+        return change(batch.build());
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() != Status.Code.ABORTED || System.nanoTime() - end > 0) {
           throw e;
@@ -343,15 +346,25 @@ public final class ConsentClient {
 
   /** Hedged, which also turns the calls that follow away from a frozen root. */
   private Edition stamp() {
+    return roots.get().callAny(QUICK, patience, ConsentClient::stamp);
+  }
+
+  private static ListenableFuture<Edition> stamp(Channel root, Deadline deadline) {
+    return ConsentsGrpc.newFutureStub(root)
+        .withDeadline(deadline)
+        .stamp(Empty.getDefaultInstance());
+  }
+
+  /** A root that is lost with the change in flight must not cost the whole deadline. */
+  private Edition change(ChoiceBatch batch) {
     return roots
         .get()
-        .callAny(
-            QUICK,
+        .callWatched(
+            COMMIT,
             patience,
             (root, deadline) ->
-                ConsentsGrpc.newFutureStub(root)
-                    .withDeadline(deadline)
-                    .stamp(Empty.getDefaultInstance()));
+                ConsentsGrpc.newFutureStub(root).withDeadline(deadline).change(batch),
+            ConsentClient::stamp);
   }
 
   /** Returns once no enforcer can go by older choices, telling meanwhile whom it waits for. */

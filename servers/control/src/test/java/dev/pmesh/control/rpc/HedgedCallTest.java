@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -116,6 +117,26 @@ class HedgedCallTest {
     assertThatThrownBy(once::get).hasMessageContaining("UNAVAILABLE");
     assertThat(once.get()).isEqualTo("answer");
     assertThat(asked).isEqualTo(six.subList(0, 4));
+  }
+
+  @Test
+  void aWatchedCallStaysWithASlowNodeAndLeavesOneThatFallsSilent() {
+    AtomicInteger probes = new AtomicInteger();
+    String answer =
+        nodes.callWatched(
+            FOREVER,
+            FOREVER,
+            (node, deadline) -> {
+              asked.add(node.authority() + " after " + probes);
+              return node.authority().equals(FIRST) ? firsts : Futures.immediateFuture("second");
+            },
+            (node, deadline) ->
+                node.authority().equals(FIRST) && probes.incrementAndGet() > 1
+                    ? SettableFuture.<String>create()
+                    : Futures.immediateFuture("well"));
+    assertThat(answer).isEqualTo("second");
+    assertThat(asked).containsExactly(FIRST + " after 0", SECOND + " after 2");
+    assertThat(firsts).isCancelled();
   }
 
   private String call(Supplier<ListenableFuture<String>> seconds) {

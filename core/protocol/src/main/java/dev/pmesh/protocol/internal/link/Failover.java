@@ -35,6 +35,8 @@ import java.util.stream.Stream;
 public final class Failover {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration HEDGE = Duration.ofMillis(300);
+  private static final Duration BETWEEN_PROBES = Duration.ofMillis(700);
+  private static final Duration PROBE = Duration.ofSeconds(1);
   private static final Duration PING = Duration.ofSeconds(3);
 
   /** Longer than a collection or a busy moment, and shorter than another root's cold compiler. */
@@ -116,6 +118,51 @@ public final class Failover {
             return race.winner();
           }
         });
+  }
+
+  /**
+   * As {@link #call}, for a call that may be slow on a sound node, and is dear to make twice. While
+   * it waits, its node must answer a quick probe. If another node answers and that one does not,
+   * the other is asked as well.
+   */
+  public <T, P> T callWatched(
+      Duration each,
+      Duration patience,
+      BiFunction<Channel, Deadline, ListenableFuture<T>> call,
+      BiFunction<Channel, Deadline, ListenableFuture<P>> probe) {
+    return inTurn(
+        patience,
+        (known, next) -> {
+          try (Race<T> race =
+              new Race<>(node -> call.apply(channels.to(known.get(node)), after(each)))) {
+            int first = next.getAsInt();
+            race.enter(first);
+            int sound = first;
+            while (sound == first && !race.isOverWithin(BETWEEN_PROBES)) {
+              sound = soundNode(known, first, probe);
+            }
+            if (sound != first && !race.firstHasAnswered()) {
+              race.enter(sound);
+            }
+            return race.winner();
+          }
+        });
+  }
+
+  /** The given one, unless it is silent and another answers. */
+  private <P> int soundNode(
+      List<String> known, int given, BiFunction<Channel, Deadline, ListenableFuture<P>> probe) {
+    try (Race<P> race =
+        new Race<>(
+            node -> probe.apply(channels.to(known.get(node)), after(PROBE.multipliedBy(2))))) {
+      race.enter(given);
+      if (!race.isOverWithin(PROBE) || !race.firstHasAnswered()) {
+        IntStream.range(0, known.size()).filter(node -> node != given).forEach(race::enter);
+      }
+      return race.winner().node;
+    } catch (StatusRuntimeException noneAnswers) {
+      return given;
+    }
   }
 
   /** The directory of each node that answers a ping. */
