@@ -9,6 +9,7 @@ import dev.pmesh.protocol.internal.lease.Cosigner;
 import dev.pmesh.protocol.internal.lease.Holder;
 import dev.pmesh.protocol.internal.lease.Notary;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
+import dev.pmesh.protocol.internal.lease.Warden;
 import dev.pmesh.protocol.internal.link.CertificateNotary;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -89,6 +90,28 @@ class HandOverTest implements Holder.User, Cosigner.Peers {
     assertThat(cosigner.answer(ask.build())).isEmpty();
     now[0]++;
     assertThat(holder.release()).isTrue();
+  }
+
+  /** Without it, the asker reads what an observer has sent to an unlisted peer as public. */
+  @Test
+  void anEditionThatFirstHasAnObserverComesWithTheDirectoryThatSaysSo() {
+    Warden grantor = new Warden(1, () -> 0, () -> 0, (filing, answer) -> {});
+    grantor.signWith(warden);
+    grantor.holder().receive("root", update(TIGHT, LINEAGE));
+    Holder peer = new Holder(HOLDER + 1, () -> 0, Holder.Quorum.ANY_WARDEN, this);
+    Cosigner signer = peer.cosign(Signer.getDefaultInstance(), () -> 0, service, this);
+    var line = grantor.open("peer", notice -> peer.receive("warden", notice));
+    peer.connect("warden", request -> grantor.receive(line, request));
+    LeaseNotice.Builder commit = update(LOOSE, LINEAGE).toBuilder();
+    commit.getDirectoryBuilder().setRevision(5).setObserved(true);
+    grantor.holder().receive("root", commit.build());
+    assertThat(peer.directory().getObserved()).isTrue();
+
+    var ask = SliceRequest.newBuilder().setLineage(LINEAGE).setHolder(HOLDER).setSigner(HOLDER + 1);
+    ask.setHeld(holder.policy().edition()).setSentNanos(0);
+    cosigner.receive(signer.answer(ask.build()).orElseThrow());
+    assertThat(holder.policy().version()).isEqualTo(LOOSE.version());
+    assertThat(holder.directory().getObserved()).as("the asker knows of observers").isTrue();
   }
 
   private void handOver(SignedNotice signed) {

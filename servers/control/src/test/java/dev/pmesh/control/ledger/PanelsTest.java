@@ -5,16 +5,22 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.protocol.internal.lease.Warden;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.Panel;
 import dev.pmesh.protocol.wire.PanelOffer;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Signer;
 import dev.pmesh.protocol.wire.Tick;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -144,6 +150,48 @@ class PanelsTest {
     ask(LOST, 2, ALONE.toBuilder().setNumber(2).build());
     version = 3;
     assertThat(isAwaited()).isTrue();
+  }
+
+  /** A holder's last request over a broken line may be filed beside its first over the next. */
+  @Test
+  void aWardenHandsOutNoPanelThatTheRootsHaveNotRecorded() {
+    join(6);
+    ask(LOST, 1, FIRST);
+    version = 3;
+    long[] now = {0};
+    Queue<Runnable> filings = new ArrayDeque<>();
+    Warden warden =
+        new Warden(
+            1,
+            () -> now[0],
+            () -> now[0],
+            (filing, answer) -> filings.add(() -> answer.accept(file(filing.toBuilder()))));
+    var directory = DIRECTORY.toBuilder().setRevision(1);
+    warden
+        .holder()
+        .receive("root", LeaseNotice.newBuilder().setLineage(7).setDirectory(directory).build());
+    var request = LeaseRequest.newBuilder().setLineage(7).setDrained(2).setReserveNanos(0);
+    // Another holder's filing is under way meanwhile.
+    warden.receive(warden.open("ranker", notice -> {}), request.clone().setHolder(1).build());
+
+    request.setHolder(LOST).getPanelBuilder().setWanted(FIRST).addKept(FIRST.getNumber());
+    var broken = warden.open("ads", notice -> {});
+    warden.receive(broken, request.build());
+    warden.close(broken);
+    List<LeaseNotice> given = new ArrayList<>();
+    request.getPanelBuilder().setWanted(Panel.newBuilder().setNumber(2));
+    warden.receive(warden.open("ads", given::add), request.build());
+    while (!filings.isEmpty()) {
+      filings.remove().run();
+      now[0] += 1_000_000_000;
+      warden.tick();
+    }
+
+    boolean drawsAlone = given.stream().anyMatch(notice -> notice.getReserve().getPanel() == 2);
+    clear(1, 2, 3, 4);
+    assertThat(isAwaited())
+        .as("awaited, while it may draw alone: " + drawsAlone)
+        .isEqualTo(drawsAlone);
   }
 
   /** As a root would answer that has just read the state from its disk. */

@@ -6,6 +6,7 @@ import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.Reserve;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,10 +111,15 @@ public final class Clerk {
   private void send(boolean granting) {
     Filing.Builder filing = Filing.newBuilder().addAllDeparted(departed);
     List<Client> clients = new ArrayList<>();
+    Set<Long> holders = new HashSet<>();
     int bytes = 0;
     for (Client client : waiting) {
       if (clients.size() == LARGEST_BATCH || bytes > LARGEST_BATCH_BYTES) {
         break;
+      }
+      // A holder that has dialled again has two clients, and a receipt cannot tell them apart.
+      if (!holders.add(client.latest.getHolder())) {
+        continue;
       }
       clients.add(client);
       LeaseRequest request = client.latest;

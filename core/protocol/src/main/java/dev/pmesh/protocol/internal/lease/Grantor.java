@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.internal.lease;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
@@ -62,6 +63,7 @@ public abstract class Grantor {
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> shortChanged = new LinkedHashSet<>();
   private final Set<Session> witnesses = new LinkedHashSet<>();
+  private long observedAt;
   private volatile long version;
   private volatile Position stray = Position.getDefaultInstance();
   private volatile long witnessedRevision;
@@ -270,6 +272,9 @@ public abstract class Grantor {
   final void announce(Directory newer) {
     if (newer.getRevision() > directory.getRevision()) {
       boolean stricter = !newer.getFormats().equals(directory.getFormats());
+      if (newer.getObserved() && !directory.getObserved()) {
+        observedAt = newer.getRevision();
+      }
       directory = newer;
       shelf.obey(newer.getFormats());
       if (stricter) {
@@ -330,7 +335,8 @@ public abstract class Grantor {
         .setUpdate(update)
         .setStretch(stretch())
         .setNeedsRevision(
-            Math.max(directory.getRevokedAt(), directory.getFormats().getRequiredAt()));
+            Longs.max(
+                directory.getRevokedAt(), directory.getFormats().getRequiredAt(), observedAt));
   }
 
   private Grant grant(Session session) {

@@ -170,7 +170,8 @@ public final class Holder {
         broadcast(request().build());
       }
     }
-    // An edition may stand for a revocation or a format, which are in the directory.
+    // An edition may stand for a revocation, a format or a first observer, which are in the
+    // directory.
     boolean ready = notice.hasUpdate() && directory.getRevision() >= notice.getNeedsRevision();
     if (!ready || !install(notice.getUpdate(), notice.getStretch(), notice.getSeal())) {
       extend();
