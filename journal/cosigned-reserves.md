@@ -48,7 +48,7 @@ Each cell has the worst of 20 seeds, and in brackets how many missed the aim. "3
 - **Annul** was my favourite, since it compares no editions and sends none between services. But a control plane that dies over a few seconds looks like silent enforcers to the roots that are left, and they annul the reserves that are about to be needed.
   It first showed 6.7 s for a cut link. That was the comparison's fault, which looked for silence only on the oldest edition.
 - **Hand over** needs no new decision from the roots. A signature is a grant, and rules 1, 2 and 5 hold for it as they stand.
-- **3 of 6** survives an outage together with a zone's loss, and 4 of 6 fences through a zone's loss together with a machine's. No quorum over two zones does both. Stopped traffic is worse than a late withdrawal, and the second gap closes once panels are chosen anew.
+- **3 of 6** survives an outage together with a zone's loss, and 4 of 6 fences through a zone's loss together with a machine's. No quorum over two zones does both. Stopped traffic is worse than a late withdrawal, and for the living the second gap closes once panels are chosen anew.
 - **One set of machines** for a machine's panels makes 150 chances of bad luck out of 1,800.
 
 Letting a signer sign only while it has a lease itself would also pass a silent group that is not closed. It was not tried: fences would wait a slice for each step of a chain, and in an outage stops would spread the same way.
@@ -104,6 +104,21 @@ With 180 enforcers on 30 declared machines, all had panels within about 30 s of 
 
 The simulation runs the production code. With four editions a second, it requires 6 s after the loss of an instance, a machine or a zone's enforcers. It requires 75 s of work after the control nodes have died within 2 s, with or without a zone.
 About 2,800 runs on this code found no violation. Nine of ten rules, taken out one at a time, each gave one. The tenth, that an old panel stays on record until its last slice ends, needs a transfer that no run had, so `HeldPanelTest` has it.
+
+## What an independent check found
+
+An independent tester (a model) recorded clients on real processes under cuts, and read the code. Its runs had no forbidden delivery. The simulation had found none of these.
+
+| Find | Now |
+| --- | --- |
+| A receipt names the holders that are catching up, but the roots decide for each report. With two reports of one holder in a filing, a warden could hand out a panel that the log lacked, and fences would pass a holder that drew alone. | A filing has one report of each holder. |
+| An edition that was handed over could come without the directory that says that a service observes, so a label could be dropped. | The directory goes with every edition that is handed over, and such an edition needs it. |
+| A change of consent that was in flight to a root of the lost zone waited for its deadline: 10.4 s. | The client probes that root, and repeats the change elsewhere after 1.7 s. |
+| An instance was lost, and 15 s later another zone was cut off. Fences waited 74 s. | Open |
+
+**The open one.** A dead holder needs four clear signers for each new edition until its reserve ends, and cannot ask for a new panel. At 1% of 1,800 instances lost in an hour, about a quarter of zone losses would meet such a holder.
+The comparison had this only as "a zone, and a machine of another" at once, and I wrongly took it that new panels close the gap.
+A cure: a signer renounces for good a panel whose holder the roots call silent and which has not asked it for a slice, and four renunciations end the reserve. Unlike *annul*, that spares a holder that is drawing. It needs the model first.
 
 ## What it costs at rest
 

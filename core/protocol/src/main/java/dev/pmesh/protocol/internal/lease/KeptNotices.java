@@ -19,9 +19,7 @@ final class KeptNotices {
   /** Two wardens may reach an edition by different steps. */
   private record Step(long edition, long base) {}
 
-  private record Update(SignedNotice signed, long needsRevision) {}
-
-  private final NavigableMap<Step, Update> updates =
+  private final NavigableMap<Step, SignedNotice> updates =
       new TreeMap<>(Comparator.comparingLong(Step::edition).thenComparingLong(Step::base));
   private int bytes;
   private @Nullable SignedNotice directory;
@@ -45,25 +43,20 @@ final class KeptNotices {
     }
     Step step = new Step(notice.getUpdate().getVersion(), notice.getUpdate().getBase());
     if (notice.hasUpdate() && !updates.containsKey(step)) {
-      updates.put(step, new Update(signed, notice.getNeedsRevision()));
+      updates.put(step, signed);
       bytes += signed.getSerializedSize();
       while (bytes > MOST_BYTES || updates.size() > MOST_UPDATES) {
-        bytes -= updates.pollFirstEntry().getValue().signed.getSerializedSize();
+        bytes -= updates.pollFirstEntry().getValue().getSerializedSize();
       }
     }
   }
 
-  /**
-   * What brings the asker up to date. A directory goes only where it is needed, since one with a
-   * new announcement would end the asker's copies of the registry.
-   */
+  /** What brings the asker up to date. As from a warden, no edition goes ahead of its directory. */
   List<SignedNotice> lackedBy(SliceRequest asker) {
-    List<SignedNotice> lacked = new ArrayList<>();
-    boolean needsDirectory = asker.getStretch() != stretch;
-    for (Update update : updates.tailMap(new Step(asker.getHeld(), Long.MAX_VALUE)).values()) {
-      lacked.add(update.signed);
-      needsDirectory |= update.needsRevision > asker.getRevision();
-    }
+    List<SignedNotice> lacked =
+        new ArrayList<>(updates.tailMap(new Step(asker.getHeld(), Long.MAX_VALUE)).values());
+    // Otherwise it would bring at most an announcement, which ends the asker's copies.
+    boolean needsDirectory = !lacked.isEmpty() || asker.getStretch() != stretch;
     if (needsDirectory && directory != null && revision > asker.getRevision()) {
       lacked.add(0, directory);
     }
