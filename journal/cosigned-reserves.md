@@ -114,6 +114,7 @@ An independent tester (a model) recorded clients on real processes under cuts, a
 | A receipt names the holders that are catching up, but the roots decide for each report. With two reports of one holder in a filing, a warden could hand out a panel that the log lacked, and fences would pass a holder that drew alone. | A filing has one report of each holder. |
 | An edition that was handed over could come without the directory that says that a service observes, so a label could be dropped. | The directory goes with every edition that is handed over, and such an edition needs it. |
 | A change of consent that was in flight to a root of the lost zone waited for its deadline: 10.4 s. | The client probes that root, and repeats the change elsewhere after 1.7 s. |
+| One zone's instances stopped in good order, and 3 s later another instance was lost. Fences waited 95 s: one failed trial of new signers had made it give up a panel that would have served. | It keeps three signers for a minute, and with fewer it tries twice. |
 | An instance was lost, and 15 s later another zone was cut off. Fences waited 74 s. | Open |
 
 **The open one.** A dead holder needs four clear signers for each new edition until its reserve ends, and cannot ask for a new panel. At 1% of 1,800 instances lost in an hour, about a quarter of zone losses would meet such a holder.

@@ -254,6 +254,7 @@ public final class WardenLink implements ControlLink {
     private PolicyUpdate shadowed = PolicyUpdate.getDefaultInstance();
     private boolean testate;
     private long rules;
+    private long announcement;
 
     @Override
     public void hold(Policy policy, long deadlineNanos) {
@@ -297,6 +298,11 @@ public final class WardenLink implements ControlLink {
             incarnation,
             () -> Undertaker.engage(credentials, choice.addresses(), lineage));
       }
+      if (directory.getAnnouncement() != announcement && holder.hasPanel()) {
+        // Panels do not help an announcer past a dead neighbour.
+        Wills.lookNow();
+      }
+      announcement = directory.getAnnouncement();
       learn(directory);
       updateShadow();
       enforcer().rollCall(directory.getRollCall());

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an enforcer's panel on signers that it has reached. One behind a firewall would take the
@@ -20,6 +21,9 @@ final class PanelSearch {
 
   /** A new holder has no reserve during its first trial, so it waits for that no longer. */
   private static final long PENDING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How long a bare quorum of signers will do. */
+  private static final long WEAK_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private static final long BETWEEN_GREETINGS_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long SHUNNED_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -36,6 +40,7 @@ final class PanelSearch {
   private final Map<Long, Long> unreachedSince = new LinkedHashMap<>();
   private Set<Long> silent = Set.of();
   private List<Long> onTrial = List.of();
+  private @Nullable Long weakSince;
   private long trialBegan;
   private long trialEnds;
   private long greetedAt;
@@ -72,7 +77,7 @@ final class PanelSearch {
     if (signers.size() != Panels.SIZE) {
       // With nobody else to be had, those deserve another try.
       unreachedSince.clear();
-      goAlone();
+      makeDo(false, now);
     } else if (!signers.equals(panel.wanted().getSignersList())) {
       onTrial = signers;
       trialBegan = now;
@@ -111,10 +116,13 @@ final class PanelSearch {
       List<Long> tried = onTrial;
       onTrial = List.of();
       tried.stream().filter(s -> !reached.contains(s)).forEach(signer -> lost(signer, now));
-      goAlone();
+      makeDo(true, now);
     }
     if (!onTrial.isEmpty() && panel.wanted().getPending() && now - trialBegan > PENDING_NANOS) {
       goAlone();
+    }
+    if (well() >= Panels.BLOCKING) {
+      weakSince = null;
     }
     known.keySet().removeIf(signer -> !isNeeded(signer));
     reached.retainAll(known.keySet());
@@ -148,13 +156,28 @@ final class PanelSearch {
     }
   }
 
-  /** A panel that cannot speed up a fence any more only puts the reserve at risk. */
-  private void goAlone() {
-    boolean alone = panel.wanted().getSignersCount() == 0 && !panel.wanted().getPending();
-    if (!alone && well() < Panels.BLOCKING) {
-      panel.want(List.of());
-      asks = 0;
+  /**
+   * No better panel is to be had just now. Going alone exposes fences to this holder's loss, so it
+   * waits out a deploy, unless the reserve itself is at stake.
+   */
+  private void makeDo(boolean afterATrial, long now) {
+    if (panel.wanted().getPending()) {
+      goAlone();
+    } else if (panel.wanted().getSignersCount() > 0 && well() < Panels.BLOCKING) {
+      Long since = weakSince;
+      if (since == null) {
+        weakSince = now;
+      }
+      boolean noQuorum = well() < Panels.QUORUM && (since != null || !afterATrial);
+      if (noQuorum || (since != null && now - since > WEAK_NANOS)) {
+        goAlone();
+      }
     }
+  }
+
+  private void goAlone() {
+    panel.want(List.of());
+    asks = 0;
   }
 
   private long well() {
