@@ -18,24 +18,51 @@ import org.springframework.core.type.AnnotatedTypeMetadata;
 
 /** Guards Actuator's own server, which {@code management.server.port} starts. */
 @Configuration(proxyBeanMethods = false)
-@ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
 @Conditional(Management.OfAnEnforcer.class)
 final class Management {
   /** The source and sink of that port's callers. */
   private static final String CALLERS = "management";
 
-  @Bean
-  FilterRegistrationBean<Probes> pmeshManagementProbes(
-      Enforcer enforcer, ApplicationContext beans) {
-    return new FirstFilter<>(new Probes(beans, enforcer, true), 0);
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  static class Servlets {
+    @Bean
+    FilterRegistrationBean<Probes> pmeshManagementProbes(
+        Enforcer enforcer, ApplicationContext beans) {
+      return new FirstFilter<>(new Probes(beans, enforcer, true), 0);
+    }
+
+    @Bean
+    FilterRegistrationBean<PublicScrapes> pmeshManagementFilter(
+        Enforcer enforcer, Environment settings) {
+      return new FirstFilter<>(filter(enforcer, settings, false), 1);
+    }
   }
 
-  @Bean
-  FilterRegistrationBean<PublicScrapes> pmeshManagementFilter(
-      Enforcer enforcer, Environment settings) {
-    MeshFilter filter = MeshFilter.atEdge(enforcer, CALLERS);
-    return new FirstFilter<>(
-        new PublicScrapes(enforcer, filter, pathOf("prometheus", settings)), 1);
+  /** The starter for WebFlux puts these in front of the port's handler. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.REACTIVE)
+  static class Reactive {
+    @Bean
+    Probes pmeshManagementProbes(Enforcer enforcer, ApplicationContext beans) {
+      return new Probes(beans, enforcer, true, basePath(beans.getEnvironment()));
+    }
+
+    @Bean
+    PublicScrapes pmeshManagementFilter(Enforcer enforcer, Environment settings) {
+      return filter(enforcer, settings, true);
+    }
+
+    /** A servlet container would have taken it off. */
+    private static String basePath(Environment settings) {
+      return settings.getProperty("management.server.base-path", "").replaceAll("/$", "");
+    }
+  }
+
+  private static PublicScrapes filter(Enforcer enforcer, Environment settings, boolean reactive) {
+    String base = reactive ? Reactive.basePath(settings) : "";
+    MeshFilter others = MeshFilter.atEdge(enforcer, CALLERS);
+    return new PublicScrapes(enforcer, others, base + pathOf("prometheus", settings), reactive);
   }
 
   /** By Boot's rule. */
@@ -67,7 +94,9 @@ final class Management {
     @Override
     public boolean matches(ConditionContext context, AnnotatedTypeMetadata configuration) {
       var beans = Objects.requireNonNull(context.getBeanFactory());
-      return hasOwnPort(context.getEnvironment()) && beans.containsBean("pmeshFilter");
+      // Any other service may lack the servlet API, which the outer class needs.
+      return (beans.containsBean("pmeshFilter") || beans.containsBean("pmeshReactiveFilter"))
+          && hasOwnPort(context.getEnvironment());
     }
   }
 }

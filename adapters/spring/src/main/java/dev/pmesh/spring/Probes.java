@@ -48,10 +48,14 @@ final class Probes extends HttpFilter {
   private final transient Map<String, String> groups = new HashMap<>();
 
   Probes(ApplicationContext beans, Enforcer enforcer, boolean managementPort) {
+    this(beans, enforcer, managementPort, managementPort ? "" : basePath(beans.getEnvironment()));
+  }
+
+  /** {@code base} comes before each path within the servlet context. */
+  Probes(ApplicationContext beans, Enforcer enforcer, boolean managementPort, String base) {
     this.beans = beans;
     this.enforcer = enforcer;
     Environment settings = beans.getEnvironment();
-    String base = managementPort ? "" : basePath(settings);
     String port = managementPort ? "management:" : "server:";
     boolean hasEndpoints = managementPort || !Management.hasOwnPort(settings);
     boolean hasShortPaths =

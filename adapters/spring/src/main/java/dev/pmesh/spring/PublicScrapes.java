@@ -9,6 +9,8 @@ import dev.pmesh.http.UnfilteredServlets;
 import dev.pmesh.policy.Label;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -31,7 +33,11 @@ final class PublicScrapes extends HttpFilter {
   private final MeshFilter others;
   private final String path;
 
-  PublicScrapes(Enforcer enforcer, MeshFilter others, String path) {
+  /** Whether a reply may outlast the filter's call. WebFlux's adapter closes its stream at last. */
+  private final boolean endsByClosing;
+
+  PublicScrapes(Enforcer enforcer, MeshFilter others, String path, boolean endsByClosing) {
+    this.endsByClosing = endsByClosing;
     this.enforcer = enforcer;
     this.others = others;
     this.path = path;
@@ -51,6 +57,10 @@ final class PublicScrapes extends HttpFilter {
   protected void doFilter(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
+    if (request.getAttribute(Whole.class.getName()) instanceof Whole failed) {
+      failed.finish(false); // WebFlux's adapter dispatches again only for a failure.
+      return;
+    }
     Zone zone =
         path.equals(Management.pathOfPlainGet(request))
             ? enforcer.boundary().open(Label.PUBLIC, "a scrape")
@@ -62,15 +72,15 @@ final class PublicScrapes extends HttpFilter {
     }
     enforcer.boundary().publicLink(READER).awaitsReplyOf(zone);
     request.setAttribute(UnfilteredServlets.CHECKED, true);
-    var whole = new Whole(response);
-    if (scrape(zone, request, whole, chain) && Label.PUBLIC.covers(zone.label())) {
-      whole.copyBodyToResponse();
-    } else {
-      response.reset();
-      response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
-      LOG.warn("A scrape is withheld, as it failed or a meter's own code read labelled data");
+    var whole = new Whole(zone, response);
+    request.setAttribute(Whole.class.getName(), whole);
+    if (!scrape(zone, request, whole, chain)) {
+      whole.finish(false);
+    } else if (!request.isAsyncStarted()) {
+      whole.finish(true);
+    } else if (!endsByClosing) {
+      whole.finish(false);
     }
-    zone.end();
   }
 
   private static boolean scrape(
@@ -79,7 +89,7 @@ final class PublicScrapes extends HttpFilter {
         Scope scope = zone.bind()) {
       try {
         chain.doFilter(request, whole);
-        return !request.isAsyncStarted();
+        return true;
       } catch (IOException | ServletException | RuntimeException | Error e) {
         LOG.error("A scrape failed", e);
         return false;
@@ -89,8 +99,63 @@ final class PublicScrapes extends HttpFilter {
 
   /** Sends nothing before the check. */
   private static final class Whole extends ContentCachingResponseWrapper {
-    Whole(HttpServletResponse response) {
-      super(response);
+    private final Zone zone;
+    private final HttpServletResponse container;
+    private boolean finished;
+
+    Whole(Zone zone, HttpServletResponse container) {
+      super(container);
+      this.zone = zone;
+      this.container = container;
+    }
+
+    synchronized void finish(boolean succeeded) throws IOException {
+      if (finished) {
+        return;
+      }
+      finished = true;
+      if (succeeded && Label.PUBLIC.covers(zone.label())) {
+        copyBodyToResponse();
+      } else {
+        container.reset();
+        container.setStatus(SC_INTERNAL_SERVER_ERROR);
+        container.setContentLength(0);
+        LOG.warn("A scrape is withheld, as it failed or a meter's own code read labelled data");
+      }
+      // No header can follow the check.
+      container.flushBuffer();
+      zone.end();
+    }
+
+    @Override
+    public ServletOutputStream getOutputStream() throws IOException {
+      ServletOutputStream kept = super.getOutputStream();
+      return new ServletOutputStream() {
+        @Override
+        public void write(int one) throws IOException {
+          kept.write(one);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          kept.write(bytes, offset, length);
+        }
+
+        @Override
+        public void close() throws IOException {
+          finish(true);
+        }
+
+        @Override
+        public boolean isReady() {
+          return true;
+        }
+
+        @Override
+        public void setWriteListener(WriteListener listener) {
+          throw new UnsupportedOperationException("a scrape is written to memory");
+        }
+      };
     }
 
     @Override

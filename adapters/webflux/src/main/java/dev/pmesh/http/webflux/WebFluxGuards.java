@@ -3,8 +3,10 @@ package dev.pmesh.http.webflux;
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.http.MeshFilter;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterRegistration;
+import java.util.EnumSet;
 import org.apache.catalina.Container;
 import org.apache.catalina.Context;
 import org.apache.catalina.startup.Tomcat;
@@ -50,6 +52,12 @@ public final class WebFluxGuards {
       @Qualifier("pmeshReactiveProbes") Filter probes,
       MeshFilter filter,
       ObjectProvider<HttpHandler> handler) {
+    return behind(probes, filter, handler);
+  }
+
+  /** Has a server pass each request through both filters to the handler. */
+  static WebServerFactoryCustomizer<ReactiveWebServerFactory> behind(
+      Filter probes, Filter filter, ObjectProvider<HttpHandler> handler) {
     return server -> {
       Preconditions.checkState(
           server instanceof TomcatReactiveWebServerFactory,
@@ -62,7 +70,7 @@ public final class WebFluxGuards {
 
   @SuppressWarnings("deprecation") // The Tomcat of Boot 4.0 has no other way to map a servlet.
   private static void serve(
-      Context context, Filter probes, MeshFilter filter, ObjectProvider<HttpHandler> handler) {
+      Context context, Filter probes, Filter filter, ObjectProvider<HttpHandler> handler) {
     context.removeServletMapping("/");
     for (Container boots : context.findChildren()) {
       context.removeChild(boots);
@@ -75,7 +83,9 @@ public final class WebFluxGuards {
           FilterRegistration.Dynamic first = application.addFilter("pmesh-probes", probes);
           first.setAsyncSupported(true);
           first.addMappingForUrlPatterns(null, false, "/*");
-          filter.register(application);
+          FilterRegistration.Dynamic second = application.addFilter("pmesh", filter);
+          second.setAsyncSupported(true);
+          second.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), false, "/*");
         },
         null);
   }
