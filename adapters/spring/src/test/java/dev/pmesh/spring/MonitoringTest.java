@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.testkit.TestMesh;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.actuate.info.InfoContributor;
 import org.springframework.boot.actuate.web.exchanges.InMemoryHttpExchangeRepository;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -42,11 +45,16 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Import;
 import org.springframework.core.env.MapPropertySource;
+import org.springframework.http.HttpStatus;
 import org.springframework.mock.web.MockHttpServletRequest;
 import org.springframework.mock.web.MockHttpServletResponse;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.reactive.function.client.ClientResponse;
+import org.springframework.web.reactive.function.client.DefaultClientRequestObservationConvention;
+import org.springframework.web.reactive.function.client.WebClient;
+import reactor.core.publisher.Mono;
 
 /** Actuator on a port of its own, in a process whose sockets are guarded and that holds a faith. */
 class MonitoringTest {
@@ -272,6 +280,44 @@ class MonitoringTest {
       var response = new MockHttpServletResponse();
       probes.doFilter(request, response, (in, out) -> out.getWriter().print("passed on"));
       assertThat(response.getContentAsString()).as(path).contains("UP");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWebClientsAddressIsNotScrapedThoughAnotherThreadTimesIt(boolean inATemplate)
+      throws IOException {
+    WebClient client =
+        app.getBean(WebClient.Builder.class)
+            .observationConvention(
+                new DefaultClientRequestObservationConvention("calls." + inATemplate))
+            .exchangeFunction(
+                call ->
+                    Mono.delay(Duration.ofMillis(50))
+                        .map(tick -> ClientResponse.create(HttpStatus.OK).build()))
+            .build();
+    MeterRegistry meters = app.getBean(MeterRegistry.class);
+    for (boolean withData : List.of(false, true)) {
+      try (Scope request = app.getBean(Enforcer.class).enter("edit-faith")) {
+        String faith = app.getBean(Pages.class).last.get();
+        var call = client.get();
+        if (!withData) {
+          call.uri(inATemplate ? "http://ranker/members/{id}" : "http://ranker/members", 1);
+        } else if (inATemplate) {
+          call.uri("http://ranker/search?faith=" + faith + "&page={page}", 1);
+        } else {
+          call.uri("http://ranker/search?faith=" + faith);
+        }
+        call.retrieve().toBodilessEntity().block();
+        // The timer is made after the reply has been handed over.
+        await()
+            .pollInSameThread()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> meters.find("calls." + inATemplate).timers().size() == (withData ? 2 : 1));
+      }
+      String scrape = manage("/actuator/prometheus");
+      assertThat(scrape).contains(" 200").doesNotContain("quaker");
+      assertThat(scrape.contains("calls_" + inATemplate + "_seconds_count")).isEqualTo(!withData);
     }
   }
 

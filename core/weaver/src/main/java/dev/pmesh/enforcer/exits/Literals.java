@@ -24,12 +24,24 @@ public final class Literals {
 
   /** Whether each is a literal of some class on this thread's stack. */
   public static boolean areOfCallers(List<String> words) {
-    List<Class<?>> callers =
-        STACK.walk(frames -> frames.<Class<?>>map(f -> f.getDeclaringClass()).distinct().toList());
+    List<Class<?>> callers = callers();
     return words.stream()
         .allMatch(
             word ->
                 isInterned(word) && callers.stream().anyMatch(c -> OF_CLASS.get(c).contains(word)));
+  }
+
+  /** The literals of the classes on this thread's stack that have some text in them. */
+  public static List<String> ofCallersWith(String part) {
+    return callers().stream()
+        .flatMap(caller -> OF_CLASS.get(caller).stream())
+        .filter(literal -> literal.contains(part))
+        .toList();
+  }
+
+  private static List<Class<?>> callers() {
+    return STACK.walk(
+        frames -> frames.<Class<?>>map(f -> f.getDeclaringClass()).distinct().toList());
   }
 
   /** A copy is interned, as interning the message itself would make it look like a literal. */

@@ -158,11 +158,10 @@ public final class Meters implements Weaving {
         return held;
       }
       List<String> words = call == null ? addresses(id) : words(id);
-      boolean fromTheCaller = !words.isEmpty() && (call != null || Callers.includeTheApplication());
-      return fromTheCaller && !Literals.areOfCallers(words) ? held : Label.PUBLIC;
+      // A reactive client times a call on another thread than its caller's.
+      return !words.isEmpty() && !Literals.areOfCallers(words) ? held : Label.PUBLIC;
     }
 
-    /** A template such as {@code /members/{id}} has no data in it. */
     private static List<String> addresses(Object id) {
       return ((List<?>) TAGS.of(id))
           .stream()
@@ -171,7 +170,7 @@ public final class Meters implements Weaving {
                       ADDRESSES.contains(String.valueOf(KEY.of(tag)))
                           && !String.valueOf(NAME.of(id)).contains("server"))
               .map(tag -> String.valueOf(VALUE.of(tag)))
-              .filter(address -> address.contains("/") && !address.contains("{"))
+              .filter(address -> address.contains("/") && !UriTemplates.isFixed(address))
               .toList();
     }
 

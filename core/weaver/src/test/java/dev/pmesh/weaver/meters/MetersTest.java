@@ -91,6 +91,16 @@ class MetersTest extends MeshFixture {
     assertRaises(() -> assertThat(simple.getMetersAsString()).contains("A FAITH"));
   }
 
+  @Test
+  void soDoesATemplateThatDataWasPutInto() throws Exception {
+    // As a client leaves them: without the origin, and with a slash in front.
+    request(() -> timeAClient("http://visits/pets?of={owner}".substring(13) + faith().repeat(0)));
+    request(() -> timeAClient("/".concat("visits/{pet}") + faith().repeat(0)));
+    assertDoesNotRaise(() -> assertThat(simple.getMetersAsString()).contains("{owner}", "{pet}"));
+    request(() -> timeAClient("/search?faith=" + faith() + "&page={page}"));
+    assertRaises(() -> assertThat(simple.getMetersAsString()).contains("A FAITH"));
+  }
+
   /** As a framework's client does, so with no call of the registry from woven code. */
   private Object timeAClient(String address) throws Exception {
     return MeterRegistry.class
