@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -18,15 +19,27 @@ import java.util.stream.Stream;
  * @param examples the first few of each kind of violation, in words
  * @param acknowledged by topic and partition
  * @param consumed by consumer and partition
+ * @param committed by consumer and partition, the offset at which its group would go on
  */
 public record Findings(
     Map<Count, Long> counts,
     Map<String, Traffic> traffic,
     Map<Count, List<String>> examples,
     Map<String, Map<Integer, Offsets>> acknowledged,
-    Map<String, Map<Integer, Offsets>> consumed) {
+    Map<String, Map<Integer, Offsets>> consumed,
+    Map<String, Map<Integer, Long>> committed) {
   static final int MAX_EXAMPLES = 5;
   private static final Set<Count> CHOICES = Set.of(Count.WITHDRAWALS, Count.GRANTS);
+
+  /** An earlier release's findings have no commits. */
+  public Findings {
+    committed = Objects.requireNonNullElse(committed, Map.of());
+  }
+
+  /** With the offsets that the brokers have for some consumers, once those have stopped. */
+  public Findings withCommitted(Map<String, Map<Integer, Long>> offsets) {
+    return new Findings(counts, traffic, examples, acknowledged, consumed, offsets);
+  }
 
   /** The findings of all the histories together. It holds one part at a time. */
   public static Findings merge(Iterable<Findings> parts) {
@@ -35,6 +48,7 @@ public record Findings(
     Map<Count, List<String>> examples = Map.of();
     var acknowledged = new OffsetTally();
     var consumed = new OffsetTally();
+    Map<String, Map<Integer, Long>> committed = Map.of();
     for (Findings part : parts) {
       // Every machine judges by all members' choices.
       part.counts.forEach(
@@ -47,8 +61,10 @@ public record Findings(
               (a, b) -> Stream.concat(a.stream(), b.stream()).limit(MAX_EXAMPLES).toList());
       acknowledged.addAll(part.acknowledged);
       consumed.addAll(part.consumed);
+      committed = merge(committed, part.committed, (a, b) -> merge(a, b, Long::max));
     }
-    return new Findings(counts, traffic, examples, acknowledged.result(), consumed.result());
+    return new Findings(
+        counts, traffic, examples, acknowledged.result(), consumed.result(), committed);
   }
 
   static <K, V> Map<K, V> merge(Map<K, V> a, Map<K, V> b, BinaryOperator<V> both) {
@@ -67,7 +83,7 @@ public record Findings(
     return counts;
   }
 
-  /** For each consumer, the acknowledged records beyond the last one that it reached. */
+  /** For each consumer, the acknowledged records that it has yet to handle. */
   public Map<String, Long> unread(Map<String, String> topicsByConsumer) {
     return new Losses(this, topicsByConsumer).unread;
   }

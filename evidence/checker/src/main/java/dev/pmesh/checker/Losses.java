@@ -25,10 +25,13 @@ final class Losses {
     topicsByConsumer.forEach(
         (consumer, topic) -> {
           Map<Integer, Offsets> got = findings.consumed().getOrDefault(consumer, Map.of());
+          Map<Integer, Long> committed = findings.committed().getOrDefault(consumer, Map.of());
           findings
               .acknowledged()
               .getOrDefault(topic, Map.of())
-              .forEach((id, sent) -> missed(consumer, topic + "-" + id, sent, got.get(id)));
+              .forEach(
+                  (id, sent) ->
+                      missed(consumer, topic + "-" + id, sent, got.get(id), committed.get(id)));
         });
   }
 
@@ -43,10 +46,20 @@ final class Losses {
     lose(repeats, () -> partition + " acknowledged " + repeats + " offsets again");
   }
 
-  private void missed(String consumer, String partition, Offsets sent, @Nullable Offsets got) {
+  /**
+   * Batches may end out of order, and what lies beyond the commit comes again. Where the commit is
+   * not known, every record before the last one handled counts as committed.
+   */
+  private void missed(
+      String consumer,
+      String partition,
+      Offsets sent,
+      @Nullable Offsets got,
+      @Nullable Long committed) {
     RoaringBitmap consumed = got == null ? new RoaringBitmap() : got.bitmap();
     RoaringBitmap missing = RoaringBitmap.andNot(sent.bitmap(), consumed);
-    long passed = consumed.isEmpty() ? 0 : missing.rankLong(consumed.last());
+    long next = committed != null ? committed : consumed.isEmpty() ? 0 : consumed.last() + 1L;
+    long passed = missing.rangeCardinality(0, next);
     unread.merge(consumer, missing.getLongCardinality() - passed, Long::sum);
     lose(
         passed,

@@ -71,7 +71,8 @@ final class Tally {
   Findings findings() {
     Map<String, Traffic> traffic = new TreeMap<>();
     places.forEach((name, place) -> traffic.put(name, place.traffic()));
-    return new Findings(counts, traffic, examples, acknowledged.result(), consumed.result());
+    return new Findings(
+        counts, traffic, examples, acknowledged.result(), consumed.result(), Map.of());
   }
 
   private Place place(String destination) {

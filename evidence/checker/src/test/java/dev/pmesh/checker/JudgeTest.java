@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants each violation in an otherwise clean run. */
 class JudgeTest {
@@ -173,6 +175,22 @@ class JudgeTest {
     expect(new Violations(0, 0, 0, 2, 0), "Refusal over leakage");
     assertThat(report().backlog()).isEqualTo(3);
     assertThat(Report.of(Fixtures.judge(folder), CONSUMERS, true).violations().lost()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 3", "2, 1, 2", "3, 1, 2", "5, 3, 0"})
+  void aRecordThatNoBatchEndedIsLostOnceTheCommitIsPastIt(long commit, long lost, long backlog)
+      throws IOException {
+    IntStream.range(0, 5).forEach(offset -> history.acknowledged("activity", 0, offset));
+    IntStream.of(0, 2).forEach(offset -> history.consumed("learn", 0, offset));
+    Findings handled = Fixtures.judge(folder);
+    Findings committed =
+        Findings.merge(List.of()).withCommitted(Map.of("learn", Map.of(0, commit)));
+
+    Report report = Report.of(Findings.merge(List.of(committed, handled)), CONSUMERS, false);
+
+    assertThat(report.violations().lost()).isEqualTo(lost);
+    assertThat(report.backlog()).isEqualTo(backlog);
   }
 
   @Test

@@ -258,7 +258,9 @@ final class Machine {
     say("judging the history");
     phases.ended(Phases.JUDGING, false);
     try {
-      Findings own = mode.judge(new Verdicts(workload, plan, folder, answers));
+      Findings own =
+          mode.judge(new Verdicts(workload, plan, folder, answers))
+              .withCommitted(queues.committed());
       phases.ended(Phases.JUDGING, plan.generatorHosts().contains(site.host()));
       if (site.alone()) {
         return own;

@@ -125,8 +125,7 @@ final class Queues {
    * a row, since a batch may emit more. Says whether they did in time.
    */
   boolean drain(long limit) {
-    List<Flow.Consumer> mine =
-        workload.flows(Flow.Consumer.class).stream().filter(this::isMine).toList();
+    List<Flow.Consumer> mine = mine();
     Map<Integer, Brokers> open = new HashMap<>();
     try {
       Optional<Long> before = Optional.empty();
@@ -150,12 +149,7 @@ final class Queues {
       for (Flow.Consumer consumer : consumers) {
         for (int queue = 0; queue < plan.queues().size(); queue++) {
           Brokers brokers = open.computeIfAbsent(queue, this::connect);
-          Map<TopicPartition, OffsetAndMetadata> committed =
-              await(
-                  brokers
-                      .admin()
-                      .listConsumerGroupOffsets(consumer.name())
-                      .partitionsToOffsetAndMetadata());
+          Map<TopicPartition, OffsetAndMetadata> committed = committed(brokers, consumer);
           for (var end : brokers.ends(List.of(consumer.topic())).entrySet()) {
             OffsetAndMetadata at = committed.get(end.getKey());
             if ((at == null ? 0 : at.offset()) < end.getValue()) {
@@ -170,6 +164,37 @@ final class Queues {
       log.warn("Cannot read the consumers' offsets yet: {}", e.toString());
       return Optional.empty();
     }
+  }
+
+  /** The commits of the consumers whose first instance runs here, as far as brokers answer. */
+  Map<String, Map<Integer, Long>> committed() {
+    Map<String, Map<Integer, Long>> all = new HashMap<>();
+    for (int queue = 0; queue < plan.queues().size() && !mine().isEmpty(); queue++) {
+      try (Brokers brokers = connect(queue)) {
+        for (Flow.Consumer consumer : mine()) {
+          Map<Integer, Long> own = all.computeIfAbsent(consumer.name(), name -> new HashMap<>());
+          for (var at : committed(brokers, consumer).entrySet()) {
+            if (at.getValue() != null) {
+              own.put(
+                  plan.spread().numberOf(queue, at.getKey().partition()), at.getValue().offset());
+            }
+          }
+        }
+      } catch (KafkaException | UncheckedExecutionException e) {
+        log.warn("Cannot read the consumers' last commits: {}", e.toString());
+      }
+    }
+    return all;
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> committed(
+      Brokers brokers, Flow.Consumer consumer) {
+    return await(
+        brokers.admin().listConsumerGroupOffsets(consumer.name()).partitionsToOffsetAndMetadata());
+  }
+
+  private List<Flow.Consumer> mine() {
+    return workload.flows(Flow.Consumer.class).stream().filter(this::isMine).toList();
   }
 
   private boolean hasTopics(Brokers brokers, int queue) {

@@ -66,6 +66,7 @@ class GatheringTest {
   }
 
   private static Findings blocks(long count) {
-    return new Findings(Map.of(Count.BLOCKS, count), Map.of(), Map.of(), Map.of(), Map.of());
+    return new Findings(
+        Map.of(Count.BLOCKS, count), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
   }
 }
