@@ -1,0 +1,9 @@
+# fleet-passed-over-records (open)
+
+**Found by** the checker, in [the whole fleet's run](../second-fleet.md) at 83146047: "tastes_other of match_signals_other-6 passed over 320 records, from offset 251439".
+
+**What is known.** That consumer had just been given many batches in flight. Its batches were timing out, and it was stopped 10 million records behind. The checker took any unhandled record before the last handled one for lost, which holds only if batches end in order.
+A batch that had failed or was still in flight, behind one that had ended, looks the same, and would have come again. **Which it was cannot be told,** since the group's committed offset was not recorded and the machines are gone.
+
+**What changed.** A run now reads each group's commits after its consumers have stopped. An unhandled record before the commit is lost, also beyond the last handled one, where it used to count as backlog. One at or after the commit is backlog.
+The bug stays open until a fleet with lagging consumers has been judged so.
