@@ -23,6 +23,7 @@ final class Scripts {
           "row-security.sql",
           "unguarded.sql",
           "sweeps.sql",
+          "arrivals.sql",
           "catalog.sql",
           "own.sql",
           "returns.sql",
@@ -139,7 +140,7 @@ final class Scripts {
           operator,
           () -> {
             Queries.run(operator, "SET LOCAL pmesh.busy = on;" + BECOME_OWNER);
-            run(operator, List.of("copies.sql"));
+            run(operator, List.of("arrivals.sql", "copies.sql"));
             return Queries.run(operator, SHARE_COPIES);
           });
     }

@@ -1,5 +1,5 @@
 -- What guards have copied from table to table, which an erasure follows. This file is all that
--- format 7 adds, and the guards of format 6 run on beside it.
+-- format 7 adds to the tables, and the guards of format 6 run on beside it.
 
 -- One kind of write to a table. The arrays have an element for each link: see the class Copies.
 -- A dropped table's entries stay while later copies descend from it.
