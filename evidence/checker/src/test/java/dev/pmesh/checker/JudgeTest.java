@@ -181,11 +181,11 @@ class JudgeTest {
   @CsvSource({"1, 0, 3", "2, 1, 2", "3, 1, 2", "5, 3, 0"})
   void aRecordThatNoBatchEndedIsLostOnceTheCommitIsPastIt(long commit, long lost, long backlog)
       throws IOException {
-    IntStream.range(0, 5).forEach(offset -> history.acknowledged("activity", 0, offset));
-    IntStream.of(0, 2).forEach(offset -> history.consumed("learn", 0, offset));
+    IntStream.range(0, 5).forEach(offset -> history.acknowledged("activity", 7, offset));
+    IntStream.of(0, 2).forEach(offset -> history.consumed("learn", 7, offset));
     Findings handled = Fixtures.judge(folder);
     Findings committed =
-        Findings.merge(List.of()).withCommitted(Map.of("learn", Map.of(0, commit)));
+        Findings.merge(List.of()).withCommitted(Map.of("learn", Map.of(7, commit)));
 
     Report report = Report.of(Findings.merge(List.of(committed, handled)), CONSUMERS, false);
 
