@@ -83,3 +83,5 @@ This is one run of that command at 661ad760, with five turns and a warm-up of 75
 | Idle; withheld by the host, % | 33; 5 | 22; 2 |
 
 The guarded side made 12% fewer calls, so its CPU is understated. **The machine was not full.** A fifth of it was idle while calls waited 15 times as long for their handlers, so they queue at single event loops.
+
+[The next page](main-job-with-computing.md) has the cause, and the table since it was removed.
