@@ -61,11 +61,11 @@ Of the profiled services' CPU, the heap's barriers were **20%** and the rest of 
 1. **About 14 shards could not keep up with their writes, even at 200,000.** Their median write took 0.1 to 2 s. They are neighbours, 10 to 13 and 38 to 46, since a table takes shards in a row and the ring puts three neighbours on each machine. Statements failed most on `tastes`, `beliefs` and `positions`.
    The two fullest machines lost only 2 to 5% to their hosts, so they had more work. The next three lost 42 to 55%. Only three primaries handed over.
 2. **The consumers of `tastes` ended 19 million records behind,** and all others caught up. A batch that timed out sent its consumer back, with every batch after it, so that a late shard probably got the same rows again. That is inferred from the logs.
-   Keepers now also set `commit_delay`, whose sleeper holds the log's lock while it waits for a core. That is a suspect, and was measured only on a calm machine.
+   I also suspected the keepers' new `commit_delay`, whose sleeper holds the log's lock while it waits for a core. That was probably wrong: with 100 writers, a standby and 12 busy loops on the primary's four cores, pgbench made 3,608, 3,937 and 3,523 commits a second without it, and 3,616, 3,223 and 3,612 with it, in turns.
 3. **Backends are not level.** The slowest shard went from 317 to 488 within the minute at 400,000. The shards took 250 new connections a second at 200,000, and pools still timed out.
 4. **Services' machines are full at 400,000.** Gateways refused more requests than ran out of time. The barriers' fifth is the largest part that the mesh can give back.
 5. **Emits** are again half of the commonest request's wait at the least. Brokers stood aside at least 71 times.
-6. **Guards flooded the registry** while the roots' leader did not commit: "too many registry calls at once". It cost few requests. Which calls they were is not traced.
+6. **Guards flooded the registry** while the roots' leader did not commit: "too many registry calls at once". It cost few requests. Which calls they were is not traced. By the code, `Takeovers.poll` has each guarded process ask the roots twice at every new version.
 
 ## Tightenings and faults
 
@@ -90,4 +90,4 @@ The goal of 2 s is missed for each, on a fleet that was not well before.
 ## What stands in the way
 
 The hot tables' shards, first. One machine and a tenth both hide this, probably because there a shard has a tenth of the clients. The next study should be a few machines of databases at the fleet's own density: those 14 shards, their real writers, and one starved host.
-On that, try in turn no `commit_delay`, a consumer that repeats only the failed batch, and a table's shards dealt round the ring. Then the barriers, and the emit.
+On that, try in turn a consumer that repeats only the failed batch, and a table's shards dealt round the ring. Then the barriers, and the emit.
