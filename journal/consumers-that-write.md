@@ -73,4 +73,4 @@ A batch that is not sealed also cost too much. Each record's member was joined t
 
 A skip for consent was a record of the audit. Those of one screening, partition and rule now share one, with their first and last offset and their count. It is durable before any later record is handed over, as before. Blocks for any other cause keep a record each.
 
-A bitmap of the offsets would say exactly which were skipped, for about 0.5 bytes a skip by arithmetic. It was left out: a range is judged under one edition of the choices, and the audit has each member's choices. Sidecars still audit each skip by itself.
+A bitmap of the offsets was left out at first, since the audit has each member's choices. [That was not enough](bugs/skip-cannot-be-found.md). Sidecars still audit each skip by itself.

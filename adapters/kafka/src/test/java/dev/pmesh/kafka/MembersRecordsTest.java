@@ -11,6 +11,7 @@ import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.OffsetSets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -274,7 +275,10 @@ class MembersRecordsTest extends KafkaScenario {
     assertThat(blocked)
         .extracting(one -> mesh.audit(one.auditId()).orElseThrow())
         .extracting(event -> event.reference().substring(events.length()) + " x" + event.count())
-        .containsExactly("-0@3..20 x3", "-0@3..20 x3", "-0@3..20 x3", "-0@30 x1");
+        .containsExactly("-0@3..20/EQAC x3", "-0@3..20/EQAC x3", "-0@3..20/EQAC x3", "-0@30 x1");
+    String shared = mesh.audit(blocked.get(0).auditId()).orElseThrow().reference();
+    assertThat(IntStream.range(0, 40).filter(at -> OffsetSets.covers(shared, events + "-0@" + at)))
+        .containsExactly(3, 7, 20);
   }
 
   private void relayInOneBatch(String to) {

@@ -5,6 +5,8 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import dev.pmesh.protocol.audit.OffsetSets;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,17 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The items of a log that members' choices keep from a reader. Those of one screening share an
- * audit record, which has their first and last offset and their number. For one thread.
+ * audit record, which has their offsets and their number. For one thread.
  */
 final class ConsentSkips {
-  private record Cause(GuardedStore store, String log, Target target, String rule, long version) {}
+  /** A record covers at most so many offsets, since it may need a bit for each. */
+  private static final int SPAN = 4096;
+
+  private record Cause(
+      GuardedStore store, String log, long base, Target target, String rule, long version) {}
 
   private static final class Range {
     final Denial denial = new Denial(new CompletableFuture<>());
     Label categories = Label.PUBLIC;
-    long first = Long.MAX_VALUE;
-    long last = Long.MIN_VALUE;
-    long count;
+    final BitSet offsets = new BitSet();
   }
 
   private final Gate gate;
@@ -42,13 +46,13 @@ final class ConsentSkips {
       return null;
     }
     String rule = to.under(policy).rule(label);
+    int index = Math.floorMod(position.offset(), SPAN);
     Range range =
         open.computeIfAbsent(
-            new Cause(store, position.log(), to, rule, policy.version()), first -> new Range());
+            new Cause(store, position.log(), position.offset() - index, to, rule, policy.version()),
+            first -> new Range());
     range.categories = range.categories.join(label.withoutSubjects());
-    range.first = Math.min(range.first, position.offset());
-    range.last = Math.max(range.last, position.offset());
-    range.count++;
+    range.offsets.set(index);
     gate.count(store.origin, to, label, Outcome.BLOCKED);
     return range.denial;
   }
@@ -61,7 +65,6 @@ final class ConsentSkips {
 
   private void audit(Cause cause, Range range) {
     Denials denials = gate.denials();
-    String offsets = range.first + (range.last == range.first ? "" : ".." + range.last);
     var event =
         new AuditEvent(
             AuditEvent.Kind.BLOCK,
@@ -70,9 +73,9 @@ final class ConsentSkips {
             cause.target.name(),
             cause.rule,
             cause.version,
-            cause.log + "@" + offsets,
+            OffsetSets.reference(cause.log, cause.base, range.offsets),
             List.of(new AuditEvent.Entry(cause.store.name(), range.categories)),
-            range.count);
+            range.offsets.cardinality());
     var unused =
         denials
             .audit()

@@ -21,6 +21,7 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditEvent.Kind;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.audit.OffsetSets;
 import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.audit.WardenChannels;
 import dev.pmesh.protocol.audit.wire.AppendReply;
@@ -35,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,36 @@ class AuditCellTest {
     disks.forEach(disk -> disk.full = false);
     AuditId later = gateway.append(block("ads", "later")).get();
     assertThat(awaitComplete(auditor, Search.ALL)).extracting(AuditRecord::id).contains(later);
+  }
+
+  @Test
+  void anOffsetIsFoundInTheRangeThatHoldsIt() throws Exception {
+    String gaps =
+        OffsetSets.reference(
+            "gaps-0", 4096, BitSet.valueOf(new long[] {1 << 3 | 1 << 7 | 1 << 20}));
+    assertThat(gaps).isEqualTo("gaps-0@4099..4116/EQAC");
+    gateway.append(block("ads", gaps)).get();
+    for (String reference :
+        List.of("events-3@100..599", "events-3@250", "events-33@1..999", "odd@..", "odd@1..2/A")) {
+      gateway.append(block("ads", reference)).get();
+    }
+    Map.of(
+            "events-3@250", List.of("events-3@100..599", "events-3@250"),
+            "events-3@100", List.of("events-3@100..599"),
+            "events-3@599", List.of("events-3@100..599"),
+            "events-3@100..599", List.of("events-3@100..599"),
+            "events-3@600", List.<String>of(),
+            "events-3@25", List.<String>of(),
+            "gaps-0@4103", List.of(gaps),
+            "gaps-0@4116", List.of(gaps),
+            "gaps-0@4104", List.<String>of(),
+            "odd@1", List.<String>of())
+        .forEach(
+            (wanted, found) ->
+                assertThat(awaitComplete(auditor, Search.ALL.reference(wanted)))
+                    .extracting(record -> record.event().reference())
+                    .as(wanted)
+                    .isEqualTo(found));
   }
 
   @Test

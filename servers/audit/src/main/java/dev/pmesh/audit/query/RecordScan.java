@@ -8,6 +8,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.EventColumns;
 import dev.pmesh.protocol.audit.EventEncoder;
+import dev.pmesh.protocol.audit.OffsetSets;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.RecordsReply;
 import dev.pmesh.protocol.audit.wire.SearchRequest;
@@ -60,7 +61,8 @@ public final class RecordScan {
     EventEncoder found = new EventEncoder();
     for (int i = 0; i < events.size(); i++) {
       if (matching.get(events.shapeOf(i))
-          && (!request.hasReference() || request.getReference().equals(events.reference(i)))) {
+          && (!request.hasReference()
+              || OffsetSets.covers(events.reference(i), request.getReference()))) {
         reply.addPositions(i);
         found.add(events.get(i));
       }
