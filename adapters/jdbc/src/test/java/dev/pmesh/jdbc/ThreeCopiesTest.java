@@ -59,6 +59,31 @@ class ThreeCopiesTest extends OnThreeCopies {
   }
 
   @Test
+  void aTableOfMembersIsStillWatchedAfterAFailoverThatLostTheLastLog() throws Exception {
+    String hers = "SELECT id FROM notes WHERE id = 7";
+    assertThat(site.ask("app", hers).rows()).isEmpty();
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {notes: id}\n" + Site.POLICY);
+    site.mesh.erase(7);
+    PostgresNode old = primary();
+    for (String sender : site.admin("SELECT pid FROM pg_stat_replication")) {
+      ProcessTrees.pause(ProcessHandle.of(Long.parseLong(sender)).orElseThrow());
+    }
+    Future<?> first = site.inBackground(() -> site.ask("app", hers));
+    String waiting =
+        "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'rely_on'";
+    await().atMost(PATIENCE).until(() -> first.isDone() || !site.admin(waiting).isEmpty());
+    copies.get(old).kill();
+    await().atMost(PATIENCE).until(first::isDone);
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .until(() -> site.ask("app", hers).rows().isEmpty());
+
+    site.admin("INSERT INTO public.notes (id, pmesh_label) VALUES (7, '-')");
+    OnDatabase.assertFails("55000", () -> site.ask("app", hers));
+  }
+
+  @Test
   void aServiceLeavesAPrimaryThatAnswersButHasLostItsKeeper() throws Exception {
     PostgresNode old = primary();
     DataSource source = site.plain(Role.SERVICE, "app");

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,6 +43,31 @@ class AsyncHandlerTest extends TasksScenario {
     assertHeldAt(2, running);
     stages.get(2).complete(null);
     awaitCommitted(3);
+  }
+
+  /** A writer then leaves out their rows, which could land after a later owner's. */
+  @Test
+  void theWorkOfCallsThatTheConsumerGivesUpIsUnwanted() {
+    List.of("a", "b").forEach(this::emit);
+    List<Errand> writes = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> writes.add(Objects.requireNonNull(Errand.begin(Zone.current(), this)))));
+    try {
+      until(() -> writes.size() == 2);
+      assertThat(writes).noneMatch(Errand::isUnwanted);
+      writes.get(0).drop();
+      until(() -> writes.size() >= 3);
+      assertThat(writes.get(1).isUnwanted()).isTrue();
+      assertThat(writes.get(2).isUnwanted()).isFalse();
+    } finally {
+      until(
+          () -> {
+            writes.forEach(Errand::end);
+            return broker.committed(group("worker", events), events) == 2;
+          });
+    }
   }
 
   @Test

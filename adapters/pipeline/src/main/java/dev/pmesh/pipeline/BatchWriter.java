@@ -5,7 +5,9 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.spi.Divisible;
+import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.jdbc.internal.guard.Deadline;
+import dev.pmesh.jdbc.internal.guard.SharedBatch;
 import dev.pmesh.pipeline.WriteQueue.Entry;
 import dev.pmesh.pipeline.WriteQueue.Group;
 import dev.pmesh.policy.Label;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes batches of rows by one statement, whose first parameter is the row's key. A key's rows are
  * written in the order in which their batches were sent. Batches that have to wait then share a
- * statement if they have the same categories, so a slow database gets fewer and larger writes.
+ * statement if they have the same categories and it reads nothing, so a slow database gets fewer
+ * and larger writes.
  *
  * <p>A row has the categories of its batch, and the members of the zones that added and sent it. A
  * batch is not atomic: one that fails may have been written in part.
@@ -96,8 +99,7 @@ public final class BatchWriter {
     try (Scope scope = zone == null ? null : zone.bind()) {
       var unused =
           client
-              .<Boolean>withConnection(
-                  connection -> execute(connection, zone, rows, groups.size() > 1))
+              .<Boolean>withConnection(connection -> execute(connection, zone, rows, groups))
               .whenComplete((written, failure) -> ended(zone, rows, groups, failure));
     } catch (RuntimeException refused) {
       ended(zone, rows, groups, refused);
@@ -116,29 +118,34 @@ public final class BatchWriter {
       }
     }
     zone.join(categories, ORIGIN);
-    zone.belongTo(
-        (Divisible)
-            () -> {
-              boolean any = false;
-              for (Group group : groups) {
-                any |= group.zone().owner() instanceof Divisible work && work.divide();
-              }
-              return any;
-            });
+    Divisible senders =
+        () -> {
+          boolean any = false;
+          for (Group group : groups) {
+            any |= group.zone().owner() instanceof Divisible work && work.divide();
+          }
+          return any;
+        };
+    zone.belongTo(groups.size() > 1 ? (SharedBatch) senders::divide : senders);
     return zone;
   }
 
   private boolean execute(
-      Connection connection, @Nullable Zone zone, List<Entry> rows, boolean shared)
+      Connection connection, @Nullable Zone zone, List<Entry> rows, List<Group> groups)
       throws SQLException {
+    if (groups.stream().anyMatch(Group::isUnwanted)) {
+      throw new Failures.Unwanted();
+    }
     // Shared rows are sent again after a failure, and only the guard's batch is sure to be atomic.
-    boolean inTransaction = shared && zone == null;
+    boolean inTransaction = groups.size() > 1 && zone == null;
     if (inTransaction) {
       connection.setAutoCommit(false);
     }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (Entry row : rows) {
         try (Scope scope = zone == null ? null : enter(zone, row)) {
+          // Else one that lacks a value would get that of the row before it.
+          statement.clearParameters();
           for (int i = 0; i < row.values.size(); i++) {
             statement.setObject(i + 1, Values.toJdbc(row.values.get(i)));
           }
@@ -166,7 +173,7 @@ public final class BatchWriter {
   private void ended(
       @Nullable Zone zone, List<Entry> rows, List<Group> groups, @Nullable Throwable thrown) {
     Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-    if (failure == null) {
+    if (failure == null || isWithheld(failure)) {
       List<Group> written = queue.written(rows);
       Label learnt = zone == null ? Label.PUBLIC : zone.learnt();
       groups.forEach(group -> group.gain(learnt));
@@ -190,6 +197,12 @@ public final class BatchWriter {
     if (zone != null) {
       zone.end();
     }
+  }
+
+  /** The rows stand, and a writer gives no counts anyway. */
+  private static boolean isWithheld(Throwable failure) {
+    return failure instanceof SQLException error
+        && ResultWithheldException.STATE.equals(error.getSQLState());
   }
 
   private static boolean isOutage(SQLException error) {

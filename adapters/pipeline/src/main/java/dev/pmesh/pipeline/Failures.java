@@ -10,6 +10,15 @@ import org.jspecify.annotations.Nullable;
 final class Failures {
   private Failures() {}
 
+  /** For work whose consumer has gone back, or has lost the partition. */
+  static final class Unwanted extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    Unwanted() {
+      super("the consumer has given up the input that asked for this write", "57014");
+    }
+  }
+
   static SQLException late() {
     return new SQLTimeoutException(
         "the database did not answer within the client's timeout", "57014");

@@ -26,6 +26,10 @@ final class Reply<T extends @Nullable Object> {
     return zone;
   }
 
+  boolean isUnwanted() {
+    return errand != null && errand.isUnwanted();
+  }
+
   void give(T result) {
     try (Scope scope = zone.bind()) {
       stage.complete(result);
@@ -35,6 +39,10 @@ final class Reply<T extends @Nullable Object> {
   }
 
   void fail(Throwable failure) {
+    if (errand != null && failure instanceof Failures.Unwanted) {
+      // The input may have had other partitions too, and its handler may not look at the stage.
+      errand.drop();
+    }
     try (Scope scope = zone.bind()) {
       stage.completeExceptionally(failure);
     } finally {

@@ -98,6 +98,11 @@ final class WriteQueue {
       return stage;
     }
 
+    /** Its rows could land after those that the input's next owner has written since. */
+    boolean isUnwanted() {
+      return reply != null && reply.isUnwanted();
+    }
+
     boolean isWritten() {
       return unwritten == 0;
     }

@@ -7,11 +7,15 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.pipeline.BatchWriter;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,6 +198,117 @@ class BatchWriterTest extends OnDatabase {
     others.get();
     assertThat(site.admin("SELECT id FROM ads_picks WHERE id > 0 ORDER BY 1"))
         .containsExactly("3", "4");
+  }
+
+  @Test
+  void aStatementThatReadsGivesNoBatchAnothersMember() throws Exception {
+    site.mesh.apply(
+        "consent: {ads: opt_out}\nsubjects: {notes: id, t_words: none}\n" + Site.POLICY);
+    site.create("CREATE TABLE t_words (id int PRIMARY KEY, word text)");
+    site.write("INSERT INTO t_words VALUES (1, 'a note ')");
+    BatchWriter reading =
+        clients
+            .of("app")
+            .newWriter(
+                "INSERT INTO notes (id, body) VALUES (?, (SELECT word FROM t_words WHERE id = 1) || ?)");
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(reading)) {
+      all = List.of(sendOfMembers(reading, own(1)), sendOfMembers(reading, own(2)));
+    }
+    all.forEach(CompletableFuture::join);
+    site.mesh.withdraw(1, "ads");
+
+    assertThat(site.ask("ads", "SELECT body FROM notes WHERE id > 0").rows())
+        .containsExactly("a note of 2");
+  }
+
+  @Test
+  void aRowThatLacksAValueDoesNotGetTheOneBeforeIts() throws Exception {
+    CompletableFuture<Answer> hers;
+    CompletableFuture<Answer> his;
+    try (AutoCloseable stalled = stall(notes)) {
+      hers = send(notes, List.of(), "hers", 1);
+      his =
+          clients.in(
+              "app",
+              List.of(),
+              client -> {
+                BatchWriter.Batch batch = notes.newBatch();
+                batch.add(2L);
+                return batch.send();
+              });
+    }
+    hers.get();
+    var unused = his.exceptionally(failure -> new Answer(List.of(), List.of())).get();
+    assertThat(site.admin("SELECT id || body FROM notes WHERE id > 0")).containsExactly("1hers");
+    assertThat(Clients.failureOf(his)).isInstanceOf(SQLException.class);
+  }
+
+  /** Stands for a consumer's call, whose partition may go to another instance. */
+  private record Input(List<Errand> errands, AtomicBoolean givenUp) implements Errand.Sender {
+    Input() {
+      this(new CopyOnWriteArrayList<>(), new AtomicBoolean());
+    }
+
+    @Override
+    public void sentOn(Errand errand) {
+      errands.add(errand);
+    }
+
+    @Override
+    public boolean hasGivenUp() {
+      return givenUp.get();
+    }
+  }
+
+  private CompletableFuture<Answer> sendFor(Input input, long id) {
+    return clients.in(
+        "app",
+        List.of(),
+        client -> {
+          Zone.current().belongTo(input);
+          BatchWriter.Batch batch = notes.newBatch();
+          batch.add(id, "older");
+          return batch.send();
+        });
+  }
+
+  @Test
+  void aBatchWhoseInputHasGoneToAnotherDoesNotOverwriteThatOnesRows() throws Exception {
+    Input moved = new Input();
+    Input kept = new Input();
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(notes)) {
+      all = List.of(sendFor(moved, 1), sendFor(kept, 2));
+      moved.givenUp().set(true);
+      site.write("INSERT INTO notes (id, body) VALUES (1, 'newer')");
+    }
+    all.get(1).get();
+    var unused = all.get(0).exceptionally(failure -> new Answer(List.of(), List.of())).get();
+
+    assertThat(site.admin("SELECT id || body FROM notes WHERE id > 0 ORDER BY id"))
+        .containsExactly("1newer", "2older");
+    assertThat(Clients.stateOf(all.get(0))).isEqualTo("57014");
+    // So the consumer commits none of it, even if its handler has not returned the stage.
+    assertThat(moved.errands()).anyMatch(Errand::wasDropped);
+    assertThat(kept.errands()).noneMatch(Errand::wasDropped);
+  }
+
+  @Test
+  void anUpdateGivesNoSenderTheLabelOfAnothersRow() throws Exception {
+    site.write("INSERT INTO notes (id) VALUES (1)", "religion");
+    site.write("INSERT INTO notes (id) VALUES (2)");
+    BatchWriter updates =
+        clients
+            .of("app")
+            .newWriter("UPDATE notes SET n = n + 1 WHERE id = ? AND body IS DISTINCT FROM ?");
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(updates)) {
+      all = List.of(send(updates, List.of(), "a", 1), send(updates, List.of(), "b", 2));
+    }
+    assertThat(all.get(0).get().label()).containsExactly("religion");
+    assertThat(all.get(1).get().label()).isEmpty();
+    assertThat(site.admin("SELECT n FROM notes")).containsExactly("1", "1");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.jdbc.Site.Answer;
+import dev.pmesh.pipeline.BatchWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,10 @@ class UnconfirmedPipesTest {
                     && clients.put(1, "first").get() != null
                     && clients.ask("app", READ, 1L).get() != null);
     pick().get();
+    sendTheStandbyAway();
+  }
+
+  private void sendTheStandbyAway() throws Exception {
     site.admin("ALTER SYSTEM SET synchronous_standby_names = 'away'");
     site.admin("SELECT pg_reload_conf()");
     // The checkpointer is what makes commits wait, and it reloads before its next checkpoint.
@@ -63,6 +68,45 @@ class UnconfirmedPipesTest {
     assertThat(clients.ask("app", READ, 1L).get().rows()).containsExactly("[first]");
     site.admin("SELECT pg_cancel_backend(pid)" + WAITING);
     assertThat(stateOf(write)).isEqualTo("40003");
+  }
+
+  @Test
+  void aWritersRowsWhoseCountIsWithheldAreWrittenOnceAndTheRestFollow() throws Exception {
+    site = new Site(server);
+    clients = new Clients(site);
+    site.write("INSERT INTO notes (id) VALUES (1), (2)", "location");
+    site.write("INSERT INTO notes (id) VALUES (3), (4)");
+    BatchWriter counter = clients.of("ads").newWriter("UPDATE notes SET n = n + 1 WHERE id = ?");
+    countUp(counter, 1, 2).get();
+    countUp(counter, 3, 4).get();
+    sendTheStandbyAway();
+
+    CompletableFuture<Answer> batch = countUp(counter, 1, 2, 3, 4, 3, 4);
+    String committing =
+        "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'notes'";
+    Site.patiently().until(() -> !site.admin(committing).isEmpty());
+    var unused = site.mesh.applyAsync(Site.TIGHTER);
+    Site.patiently()
+        .until(
+            () ->
+                site.mesh.enforcer("ads").gate().policy().version()
+                    == site.mesh.policy().version());
+    site.admin("ALTER SYSTEM RESET synchronous_standby_names");
+    site.admin("SELECT pg_reload_conf()");
+
+    batch.get();
+    assertThat(site.admin("SELECT n FROM notes ORDER BY id")).containsExactly("2", "2", "3", "3");
+  }
+
+  private CompletableFuture<Answer> countUp(BatchWriter counter, long... ids) {
+    return clients.in(
+        "ads",
+        List.of(),
+        client -> {
+          BatchWriter.Batch batch = counter.newBatch();
+          LongStream.of(ids).forEach(id -> batch.add(id));
+          return batch.send();
+        });
   }
 
   @Test

@@ -93,8 +93,9 @@ final class Batch {
     Readers.joinWritten(zone, added, ORIGIN);
     Optional<long[]> counts = Optional.empty();
     String first = texts.get(0);
+    boolean shared = zone.owner() instanceof SharedBatch;
     try {
-      counts = texts.stream().allMatch(first::equals) ? session.batch(first, each) : counts;
+      counts = texts.stream().allMatch(first::equals) ? session.batch(first, each, shared) : counts;
     } catch (SQLException e) {
       if (!session.untraced().takes(first, e)) {
         throw e;
@@ -107,6 +108,8 @@ final class Batch {
     }
     if (counts.isPresent()) {
       return counts.get();
+    } else if (shared) {
+      throw Facade.unsupported("a statement that reads, for several senders at once");
     }
     session.transaction().forgetIfOver();
     // A savepoint around the batch would not outlast such entries, or they would not outlast it.

@@ -271,8 +271,12 @@ final class Session {
     return plan.footprint().rangesHold(values) ? plan : plan(plans, Plans.UNKEYED + sql);
   }
 
-  /** Runs a batch whose labels the zone has taken on, unless each entry needs steps of its own. */
-  Optional<long[]> batch(String sql, List<Entry> entries) throws SQLException {
+  /**
+   * Runs a batch whose labels the zone has taken on, unless each entry needs steps of its own.
+   *
+   * @param onlyIfBlind nor if its counts would tell of the table's rows
+   */
+  Optional<long[]> batch(String sql, List<Entry> entries, boolean onlyIfBlind) throws SQLException {
     return planned(
         sql,
         (plans, keyed) -> {
@@ -280,7 +284,8 @@ final class Session {
           for (Entry entry : entries) {
             plan = fitted(plans, plan, sql, entry.values());
           }
-          if (!(plan instanceof WritePlan write && write.takesBatches())) {
+          if (!(plan instanceof WritePlan write && write.takesBatches())
+              || (onlyIfBlind && !write.isBlind())) {
             return Optional.empty();
           }
           transaction.joinSettings(plan);
@@ -466,7 +471,11 @@ final class Session {
   void requireSwept(Footprint footprint) throws SQLException {
     Footprint.Sources sources = footprint.sources(gate.policy());
     if (!sources.areSwept()) {
-      Sweeps.admit(access(), Maps.transformValues(sources.whose(), Whose::column), gate::policy);
+      Sweeps.admit(
+          access(),
+          Maps.transformValues(sources.whose(), Whose::column),
+          gate::policy,
+          database().hasKeepers());
     }
   }
 

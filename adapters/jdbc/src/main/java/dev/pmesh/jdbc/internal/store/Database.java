@@ -215,6 +215,12 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Whether what this guard knows of the tables may outlast a failover. */
+  public boolean hasKeepers() {
+    Known now = known;
+    return now != null && now.lease != null;
+  }
+
   /** Null where {@link #requireCurrent} would fail, or wait for more than the lease. */
   public @Nullable Current current() {
     Known now = known;

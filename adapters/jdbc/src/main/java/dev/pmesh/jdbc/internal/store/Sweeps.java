@@ -23,6 +23,9 @@ public final class Sweeps {
   private static final String RELY =
       "SELECT set_config('synchronous_commit', 'local', true) WHERE pmesh.rely_on(?, ?, ?)";
 
+  /** Among three copies they do not, so the next primary must have it, and each ADD before it. */
+  private static final String RELY_FOR_GOOD = "SELECT 1 WHERE pmesh.rely_on(?, ?, ?)";
+
   private static final String ADD =
       "SELECT set_config('synchronous_commit', 'local', true), pmesh.add_erased(?, ?)";
   private static final String WATCHED =
@@ -64,13 +67,15 @@ public final class Sweeps {
   /**
    * Lets guards use some tables, each with its column under {@code subjects}.
    *
+   * @param lasting whether the tables keep this permission through a failover
    * @throws SQLException if one may have an erased member's rows again
    */
-  public static void admit(Access access, Map<Table, String> columns, Supplier<Policy> inForce)
+  public static void admit(
+      Access access, Map<Table, String> columns, Supplier<Policy> inForce, boolean lasting)
       throws SQLException {
     List<Table> watched = new ArrayList<>();
     for (Map.Entry<Table, String> each : columns.entrySet()) {
-      if (watch(access, each.getKey(), each.getValue(), inForce.get())) {
+      if (watch(access, each.getKey(), each.getValue(), inForce.get(), lasting)) {
         watched.add(each.getKey());
       }
     }
@@ -119,7 +124,8 @@ public final class Sweeps {
   }
 
   /** Has the database look up each row that comes past the guard. False if it cannot begin now. */
-  private static boolean watch(Access access, Table table, String column, Policy policy)
+  private static boolean watch(
+      Access access, Table table, String column, Policy policy, boolean lasting)
       throws SQLException {
     boolean late = policy.choices().hasErasures();
     if (late) {
@@ -132,6 +138,6 @@ public final class Sweeps {
         access.run(ADD, Arrays.copyOfRange(keys, from, to), policy.edition());
       }
     }
-    return !access.run(RELY, table.id(), column, late).isEmpty();
+    return !access.run(lasting ? RELY_FOR_GOOD : RELY, table.id(), column, late).isEmpty();
   }
 }

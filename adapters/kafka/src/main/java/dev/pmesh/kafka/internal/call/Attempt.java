@@ -92,6 +92,7 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
   private final Wait wait;
   private Stage stage = BEGUN;
   private boolean doneOnReturn;
+  private boolean givenUp;
   private Floors floors = Floors.NONE;
   private @Nullable Takings takings;
   private @Nullable Relayed relayed;
@@ -219,6 +220,16 @@ public final class Attempt implements AutoCloseable, Errand.Sender, Divisible {
     if (sends.areAnswered()) {
       wait.wake();
     }
+  }
+
+  /** The consumer will not commit some of its input, whatever becomes of its work. */
+  public synchronized void giveUp() {
+    givenUp = true;
+  }
+
+  @Override
+  public synchronized boolean hasGivenUp() {
+    return givenUp && stage != Closed.DONE;
   }
 
   @Override

@@ -116,7 +116,11 @@ final class Unconfirmed {
   }
 
   void drop(Collection<TopicPartition> partitions) {
-    calls.forEach(call -> partitions.forEach(call.first::remove));
+    for (Call call : calls) {
+      if (call.first.keySet().removeAll(partitions)) {
+        call.attempt.giveUp();
+      }
+    }
     calls.removeIf(call -> call.first.isEmpty());
   }
 }

@@ -22,6 +22,11 @@ public final class Errand {
       return false;
     }
 
+    /** Whether its input will be handled again, perhaps by another process and sooner. */
+    default boolean hasGivenUp() {
+      return false;
+    }
+
     /** That task could not do its work for now, and may tell nobody. */
     default void refused(RefusedException refusal) {}
 
@@ -204,6 +209,11 @@ public final class Errand {
     } else {
       drop();
     }
+  }
+
+  /** For a task that could overwrite newer work. One that heeds this must {@link #drop} itself. */
+  public boolean isUnwanted() {
+    return sender.hasGivenUp();
   }
 
   /** Read it after {@link #isOver}, since it is true first. */
