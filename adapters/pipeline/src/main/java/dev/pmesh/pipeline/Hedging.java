@@ -41,10 +41,14 @@ final class Hedging {
 
   private static final String SNAPSHOT = "SELECT pg_current_snapshot()::text";
 
-  /** As {@link Replay#POSITION}, with no token. Keepers let only a copy of its log follow it. */
+  /**
+   * As {@link Replay#POSITION}, with no token. Keepers let only a copy of its log follow it. No
+   * guard has seen to it that commits wait for a standby.
+   */
   private static final String PLAIN_POSITION =
       "SELECT pg_current_wal_flush_lsn()::text, '', pg_current_snapshot()::text"
-          + " WHERE ? IN (SELECT application_name FROM pg_stat_replication)";
+          + " WHERE ? IN (SELECT application_name FROM pg_stat_replication)"
+          + " AND current_setting('synchronous_commit') IN ('on', 'remote_apply')";
 
   /** A lookup's form for a standby. */
   interface Repeat {

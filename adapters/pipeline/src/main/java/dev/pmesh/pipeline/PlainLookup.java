@@ -17,7 +17,7 @@ record PlainLookup(String sql, @Nullable Object key, Text described, Text.Cache 
     implements Hedging.Repeat {
   private static final Pattern LOOKUP =
       Pattern.compile(
-          "(?i)SELECT [\\w\", ]+ FROM (?<table>[\\w.]+|\"[\\w.-]+\") WHERE (?<key>\\w+) = \\?");
+          "(?i)SELECT (?!.*\\bSELECT\\b)[\\w\", ]+ FROM (?<table>[\\w.]+|\"[\\w.-]+\") WHERE (?<key>\\w+) = \\?");
 
   /** If the key could have several rows, one that is missing might be one whose delete is early. */
   private static final String IF_OLDER =
@@ -25,7 +25,8 @@ record PlainLookup(String sql, @Nullable Object key, Text described, Text.Cache 
       %s AND age(xmin) > age(?::text::xid8::xid) AND EXISTS (
         SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
         WHERE indrelid = '%s'::regclass AND attname = lower('%s')
-          AND indisunique AND indisvalid AND indnkeyatts = 1 AND indpred IS NULL)""";
+          AND indisunique AND indisvalid AND indnkeyatts = 1 AND indpred IS NULL
+          AND (SELECT relkind = 'p' OR NOT relhassubclass FROM pg_class WHERE oid = indrelid))""";
 
   /** The standby's form of a statement, or null if it is no such query. */
   static @Nullable String onStandby(String sql) {

@@ -94,14 +94,75 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
       client.update("INSERT INTO plain VALUES (1, 'old')").toCompletableFuture().get();
       assertReadsItsOwnWrites(
           link,
-          () ->
-              client
-                  .query("SELECT body FROM plain WHERE id = ?", 1L)
-                  .thenApply(String::valueOf)
-                  .toCompletableFuture(),
+          () -> readPlain(client),
           "[[old]]",
           () -> client.update("UPDATE plain SET body = 'new'").toCompletableFuture().get(),
           "[[new]]");
+
+      assertNoRowIsLeftOut(client, link);
+    }
+  }
+
+  /** Where a key can have two rows, a standby could find the older alone. */
+  private void assertNoRowIsLeftOut(SqlClient client, SlowLink link) throws Exception {
+    site.admin(
+        """
+        CREATE TABLE public.parent (id bigint PRIMARY KEY, body text);
+        CREATE TABLE public.heir () INHERITS (public.parent);
+        CREATE TABLE public.other (id bigint PRIMARY KEY, body text);
+        INSERT INTO public.parent VALUES (2, 'old'); UPDATE public.plain SET body = 'last'""");
+    List<String> queries =
+        List.of(
+            "SELECT body FROM parent WHERE id = ?",
+            "SELECT body FROM plain UNION ALL SELECT body FROM other WHERE id = ?");
+    for (String query : queries) {
+      assertThat(client.query(query, 2L).toCompletableFuture().get()).hasSize(1);
+    }
+    var unused = withNoPrimary(link, () -> readPlain(client));
+    try (Connection open = site.lock("SELECT pg_current_xact_id()")) {
+      site.admin("INSERT INTO public.heir VALUES (2, 'new'); INSERT INTO public.other VALUES (2)");
+      link.delay(400);
+      var answers = queries.stream().map(query -> client.query(query, 2L)).toList();
+      assertThat(answers)
+          .allSatisfy(rows -> assertThat(rows.toCompletableFuture().get()).hasSize(2));
+    }
+  }
+
+  private static Future<String> readPlain(SqlClient client) {
+    return client
+        .query("SELECT body FROM plain WHERE id = ?", 1L)
+        .thenApply(String::valueOf)
+        .toCompletableFuture();
+  }
+
+  @Test
+  void butNotForOneWhoseCommitsWaitForNoStandby() throws Exception {
+    site.admin("CREATE TABLE public.plain (id bigint PRIMARY KEY, body text)");
+    site.admin("INSERT INTO public.plain VALUES (1, 'old')");
+    PGSimpleDataSource source = site.plain(Role.OPERATOR, "ops");
+    source.setOptions("-c synchronous_commit=off");
+    try (SlowLink link = linkToPrimaryIn(source);
+        SqlClient client = SqlClient.newBuilder(source).timeout(PATIENCE).buildUnguarded()) {
+      client.update("UPDATE plain SET body = 'old'").toCompletableFuture().get();
+      link.delay(60);
+      // Time for the standbys' pipes to open, and for the row to count as old.
+      for (int i = 0; i < 50; i++) {
+        assertThat(readPlain(client).get()).isEqualTo("[[old]]");
+        Thread.sleep(20);
+      }
+      List<String> senders = site.admin("SELECT pid FROM pg_stat_replication");
+      for (String sender : senders) {
+        signal("-STOP", sender);
+      }
+      try {
+        client.update("UPDATE plain SET body = 'new'").toCompletableFuture().get();
+        link.delay(500);
+        assertThat(readPlain(client).get()).isEqualTo("[[new]]");
+      } finally {
+        for (String sender : senders) {
+          signal("-CONT", sender);
+        }
+      }
     }
   }
 
@@ -279,6 +340,9 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
       assertThat(clients.ask("app", Clients.READ, 1L).get())
           .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
       awaitNewPrimary(clients);
+      // That answer may have been a standby's.
+      assertThat(clients.ask("app", Clients.READ, 1L).get())
+          .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
       CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
           .exceptionally(failure -> null)
           .get();
