@@ -176,6 +176,12 @@ final class SharedBroker {
     return committed(group, topic, false);
   }
 
+  /** Those of all its partitions. */
+  Map<TopicPartition, OffsetAndMetadata> commits(String group) {
+    return Calls.await(
+        brokers.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+  }
+
   /** As {@link #committed}, once no transaction has a later one. */
   long stable(String group, String topic) {
     return committed(group, topic, true);
