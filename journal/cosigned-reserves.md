@@ -115,9 +115,11 @@ An independent tester (a model) recorded clients on real processes under cuts, a
 | An edition that was handed over could come without the directory that says that a service observes, so a label could be dropped. | The directory goes with every edition that is handed over, and such an edition needs it. |
 | A change of consent that was in flight to a root of the lost zone waited for its deadline: 10.4 s. | The client probes that root, and repeats the change elsewhere after 1.7 s. |
 | One zone's instances stopped in good order, and 3 s later another instance was lost. Fences waited 95 s: one failed trial of new signers had made it give up a panel that would have served. | It keeps three signers for a minute, and with fewer it tries twice. |
+| At 1,000 withdrawals a second, a cut of the zone with the roots' leader took 7.0 and 7.9 s. Another zone took 5.2 s, and a machine 3.8 s. | Open: the aim is missed there |
+| While 2M UUIDs were imported on a crowded machine, three of 12 enforcers refused allowed work, one for 18 s. By reading: one that lags behind a large edition has neither a grant nor a slice, where it used to draw on its reserve. | Open |
 | An instance was lost, and 15 s later another zone was cut off. Fences waited 74 s. | Open |
 
-**The open one.** A dead holder needs four clear signers for each new edition until its reserve ends, and cannot ask for a new panel. At 1% of 1,800 instances lost in an hour, about a quarter of zone losses would meet such a holder.
+**The last one.** A dead holder needs four clear signers for each new edition until its reserve ends, and cannot ask for a new panel. At 1% of 1,800 instances lost in an hour, about a quarter of zone losses would meet such a holder.
 The comparison had this only as "a zone, and a machine of another" at once, and I wrongly took it that new panels close the gap.
 A cure: a signer renounces for good a panel whose holder the roots call silent and which has not asked it for a slice, and four renunciations end the reserve. Unlike *annul*, that spares a holder that is drawing. It needs the model first.
 
