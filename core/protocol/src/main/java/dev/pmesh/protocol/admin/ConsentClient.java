@@ -14,6 +14,8 @@ import dev.pmesh.protocol.internal.link.Failover;
 import dev.pmesh.protocol.internal.link.FenceTurns;
 import dev.pmesh.protocol.internal.link.PackedLists;
 import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.wire.Age;
+import dev.pmesh.protocol.wire.Ages;
 import dev.pmesh.protocol.wire.ChoiceBatch;
 import dev.pmesh.protocol.wire.ConsentsGrpc;
 import dev.pmesh.protocol.wire.Edition;
@@ -224,8 +226,18 @@ public final class ConsentClient {
 
   private Position position(Outset outset, Edition now) {
     synchronized (outset) {
-      return outset.in(now, age -> call(QUICK, root -> root.before(age)));
+      return outset.in(now, this::before);
     }
+  }
+
+  private Ages before(Age age) {
+    return roots
+        .get()
+        .callAny(
+            QUICK,
+            patience,
+            (root, deadline) ->
+                ConsentsGrpc.newFutureStub(root).withDeadline(deadline).before(age));
   }
 
   private long toFence(Edition edition) {

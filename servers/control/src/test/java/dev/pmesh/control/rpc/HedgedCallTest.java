@@ -24,7 +24,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The calls are stand-ins, so nothing connects. */
 class HedgedCallTest {
@@ -137,6 +140,34 @@ class HedgedCallTest {
     assertThat(answer).isEqualTo("second");
     assertThat(asked).containsExactly(FIRST + " after 0", SECOND + " after 2");
     assertThat(firsts).isCancelled();
+  }
+
+  /** The first is lost for good, and the second fails or is lost as it takes the call. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(20)
+  void aWatchedCallNeverGoesBackToWaitingForALostNode(boolean secondFails) {
+    String third = "127.0.0.1:3";
+    Failover three = new Failover(channels, () -> List.of(FIRST, SECOND, third));
+    String answer =
+        three.callWatched(
+            FOREVER,
+            FOREVER,
+            (node, deadline) -> {
+              asked.add(node.authority());
+              if (node.authority().equals(third)) {
+                return Futures.immediateFuture("third");
+              }
+              return secondFails && node.authority().equals(SECOND)
+                  ? Futures.<String>immediateFailedFuture(Status.UNAVAILABLE.asRuntimeException())
+                  : SettableFuture.<String>create();
+            },
+            (node, deadline) ->
+                asked.contains(node.authority())
+                    ? SettableFuture.<String>create()
+                    : Futures.immediateFuture("well"));
+    assertThat(answer).isEqualTo("third");
+    assertThat(asked).startsWith(FIRST, SECOND).endsWith(third).containsOnlyOnce(FIRST);
   }
 
   private String call(Supplier<ListenableFuture<String>> seconds) {

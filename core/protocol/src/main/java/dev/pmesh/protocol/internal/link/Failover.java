@@ -14,6 +14,7 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,8 +36,9 @@ import java.util.stream.Stream;
 public final class Failover {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration HEDGE = Duration.ofMillis(300);
-  private static final Duration BETWEEN_PROBES = Duration.ofMillis(700);
-  private static final Duration PROBE = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_PROBES = Duration.ofMillis(400);
+  private static final Duration SILENCE = Duration.ofMillis(500);
+  private static final Duration PROBE = Duration.ofSeconds(2);
   private static final Duration PING = Duration.ofSeconds(3);
 
   /** Longer than a collection or a busy moment, and shorter than another root's cold compiler. */
@@ -123,7 +125,7 @@ public final class Failover {
   /**
    * As {@link #call}, for a call that may be slow on a sound node, and is dear to make twice. While
    * it waits, its node must answer a quick probe. If another node answers and that one does not,
-   * the other is asked as well.
+   * the other is asked as well, and watched in its place.
    */
   public <T, P> T callWatched(
       Duration each,
@@ -133,18 +135,20 @@ public final class Failover {
     return inTurn(
         patience,
         (known, next) -> {
+          Deadline deadline = after(each);
           try (Race<T> race =
-              new Race<>(node -> call.apply(channels.to(known.get(node)), after(each)))) {
-            int first = next.getAsInt();
-            race.enter(first);
-            int sound = first;
-            while (sound == first && !race.isOverWithin(BETWEEN_PROBES)) {
-              sound = soundNode(known, first, probe);
+              new Race<>(node -> call.apply(channels.to(known.get(node)), deadline))) {
+            int watched = next.getAsInt();
+            Set<Integer> asked = new HashSet<>(Set.of(watched));
+            race.enter(watched);
+            while (!race.isDecidedWithin(BETWEEN_PROBES)) {
+              int sound = soundNode(known, watched, probe);
+              if (!race.isDecidedWithin(Duration.ZERO) && asked.add(sound)) {
+                watched = sound;
+                race.enter(watched);
+              }
             }
-            if (sound != first && !race.firstHasAnswered()) {
-              race.enter(sound);
-            }
-            return race.winner();
+            return race.decision();
           }
         });
   }
@@ -153,10 +157,9 @@ public final class Failover {
   private <P> int soundNode(
       List<String> known, int given, BiFunction<Channel, Deadline, ListenableFuture<P>> probe) {
     try (Race<P> race =
-        new Race<>(
-            node -> probe.apply(channels.to(known.get(node)), after(PROBE.multipliedBy(2))))) {
+        new Race<>(node -> probe.apply(channels.to(known.get(node)), after(PROBE)))) {
       race.enter(given);
-      if (!race.isOverWithin(PROBE) || !race.firstHasAnswered()) {
+      if (!race.isOverWithin(SILENCE) || !race.firstHasAnswered()) {
         IntStream.range(0, known.size()).filter(node -> node != given).forEach(race::enter);
       }
       return race.winner().node;

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.link;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -32,8 +33,29 @@ final class Race<T> implements AutoCloseable {
 
   /** Whether the first node answers or fails in time. */
   boolean isOverWithin(Duration time) {
+    return endsWithin(runners.get(0), time);
+  }
+
+  /** Whether any node answers in time, or the newest fails. The others were given up. */
+  boolean isDecidedWithin(Duration time) {
+    List<ListenableFuture<Answer<T>>> deciding =
+        runners.stream().filter(one -> !one.isDone() || decides(one)).toList();
+    return endsWithin(Futures.inCompletionOrder(deciding).get(0), time)
+        && runners.stream().anyMatch(this::decides);
+  }
+
+  /** Once it is decided: an answer, or else the newest node's failure. */
+  Answer<T> decision() {
+    return result(runners.stream().filter(this::decides).findFirst().orElseThrow());
+  }
+
+  private boolean decides(Future<Answer<T>> runner) {
+    return runner.isDone() && (runner == Iterables.getLast(runners) || Failover.succeeded(runner));
+  }
+
+  private static boolean endsWithin(Future<?> runner, Duration time) {
     try {
-      runners.get(0).get(time.toNanos(), TimeUnit.NANOSECONDS);
+      runner.get(time.toNanos(), TimeUnit.NANOSECONDS);
       return true;
     } catch (ExecutionException e) {
       return true;
