@@ -2,19 +2,23 @@ package dev.pmesh.protocol.internal.link;
 
 import com.google.common.collect.TreeMultiset;
 import io.grpc.Status;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Lets many threads wait for editions to be fenced. One of them at a time watches the oldest that
- * any waits for, so a stalled fence costs no more calls than one thread's.
+ * Lets many threads wait for editions to be fenced. One of them watches the oldest that any waits
+ * for, so a stalled fence costs few calls. One that comes with a still older edition watches too,
+ * since that may be fenced already.
  */
 public final class FenceTurns {
   private static final long SPELL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MOST_WATCHES = 4;
 
   private final TreeMultiset<Long> awaited = TreeMultiset.create();
+  private final NavigableSet<Long> watched = new TreeSet<>();
   private long fenced;
-  private boolean watched;
 
   /**
    * Editions are comparable only within a stretch of the roots' history, so each has its own turns.
@@ -46,7 +50,7 @@ public final class FenceTurns {
       try {
         reached = watch.applyAsLong(oldest);
       } finally {
-        endTurn(reached);
+        endTurn(oldest, reached);
       }
     }
     synchronized (this) {
@@ -59,9 +63,10 @@ public final class FenceTurns {
     awaited.add(edition);
     try {
       while (fenced < edition && end - System.nanoTime() > 0) {
-        if (!watched) {
-          watched = true;
-          return awaited.elementSet().tailSet(fenced, false).first();
+        if (watched.isEmpty() || (edition < watched.first() && watched.size() < MOST_WATCHES)) {
+          long oldest = awaited.elementSet().tailSet(fenced, false).first();
+          watched.add(oldest);
+          return oldest;
         }
         TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
       }
@@ -74,9 +79,9 @@ public final class FenceTurns {
     }
   }
 
-  private synchronized void endTurn(long reached) {
+  private synchronized void endTurn(long edition, long reached) {
     fenced = Math.max(fenced, reached);
-    watched = false;
+    watched.remove(edition);
     notifyAll();
   }
 }
