@@ -9,7 +9,12 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.StampedChoices;
 import dev.pmesh.protocol.wire.StampedChoice;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
 
 /**
  * Sifts the audit's choices, oldest first, for roots that went back. Stamps order only the choices
@@ -26,6 +31,15 @@ final class RecordedChoices {
   private final Choices known;
   private final List<StampedChoice> lost = new ArrayList<>();
   private final SetMultimap<Long, Refusal> unlifted = LinkedHashMultimap.create();
+
+  /** Each member's last so far, of this control plane. */
+  private final Map<Long, StampedChoice> erasures = new HashMap<>();
+
+  /**
+   * The stamp of a member's last erasure that a grant has lifted, if it has nothing left to do. The
+   * roots may doubt that grant by now, so a replay would leave her erased.
+   */
+  private final Map<Long, Long> spent = new HashMap<>();
 
   RecordedChoices(Ledger ledger) {
     lineage = ledger.view().lineage();
@@ -47,6 +61,10 @@ final class RecordedChoices {
   void add(StampedChoice choice, boolean own) {
     boolean settled = own && choice.getStamp() <= horizon;
     if (StampedChoices.isGrant(choice)) {
+      StampedChoice erasure = erasures.get(choice.getMember());
+      if (own && erasure != null && spends(choice, erasure)) {
+        spent.put(choice.getMember(), erasure.getStamp());
+      }
       unlifted
           .get(choice.getMember())
           .removeIf(refusal -> (own || !refusal.own) && lifts(choice, refusal.choice));
@@ -56,6 +74,9 @@ final class RecordedChoices {
     } else if (!own || choice.getStamp() > wholeUpTo) {
       unlifted.put(choice.getMember(), new Refusal(choice, own));
     }
+    if (own && isPlainErasure(choice)) {
+      erasures.merge(choice.getMember(), choice, BinaryOperator.maxBy(StampedChoices.ORDER));
+    }
     if (own && !settled) {
       lost.add(choice);
     }
@@ -63,7 +84,27 @@ final class RecordedChoices {
 
   /** Those of this control plane that the roots may lack. */
   List<StampedChoice> toReplay() {
-    return lost.stream().sorted(StampedChoices.ORDER).toList();
+    return lost.stream().filter(choice -> !isSpent(choice)).sorted(StampedChoices.ORDER).toList();
+  }
+
+  /** With such an erasure go the choices before it, whose replay would make it again. */
+  private boolean isSpent(StampedChoice choice) {
+    return (!isErasure(choice) || isPlainErasure(choice))
+        && choice.getStamp() <= spent.getOrDefault(choice.getMember(), -1L);
+  }
+
+  /** Whether the grant lifts an erasure, and she is already as the erasure would leave her then. */
+  private boolean spends(StampedChoice grant, StampedChoice erasure) {
+    long member = grant.getMember();
+    return grant.getStamp() > erasure.getStamp()
+        && lifts(grant, erasure)
+        // Only one who is back from an erasure counts as withdrawn from no purpose in particular.
+        && known.of(member, "").equals(Optional.of(Choice.Action.WITHDRAW))
+        && known.withoutGrants(Set.of(member)).mark().equals(known.mark());
+  }
+
+  private static boolean isPlainErasure(StampedChoice choice) {
+    return isErasure(choice) && choice.getPurpose().isEmpty();
   }
 
   /**

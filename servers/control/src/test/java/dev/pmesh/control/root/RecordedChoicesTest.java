@@ -14,6 +14,7 @@ import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.PackedChoices;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.StampedChoice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,50 @@ class RecordedChoicesTest {
             .build());
 
     assertThat(imported).allMatch(choice -> StampedChoices.isRefused(ledger.choices(), choice));
+  }
+
+  /** Since an import, the roots doubt her old grant. Taken for erased, she would lose her rows. */
+  @Test
+  void anErasureThatAGrantHasLiftedIsNotMadeAgain() {
+    Choice erase = Choice.erase("42");
+    List<AuditEvent> audit =
+        new ArrayList<>(
+            List.of(
+                of(WITHDRAW, 1, OURS),
+                of(erase, 2, OURS),
+                of(GRANT, 3, OURS),
+                of(WITHDRAW, 4, OURS)));
+    Ledger ledger =
+        new Ledger(
+            RootState.newBuilder()
+                .setFormat(Ledger.FORMAT)
+                .setLineage(OURS)
+                .setSuspended(true)
+                .build());
+    recover(ledger, audit.stream().map(StampedChoices::of).toList());
+    var imported = ChoiceBatch.newBuilder().setRecovered(true);
+    imported
+        .addPackedBuilder()
+        .setAction(StampedChoice.Action.WITHDRAW)
+        .setPurpose("ads")
+        .setStamp(5)
+        .addSteps(7);
+    ledger.apply(Ledger.command().setChoices(imported).build());
+
+    assertThat(consents(ledger, audit.toArray(AuditEvent[]::new))).isFalse();
+    assertThat(ledger.choices().isErased(42)).isFalse();
+
+    audit.addAll(
+        List.of(
+            of(GRANT, 6, OURS), of(erase, 7, OURS), of(Choice.grant("42", "training"), 8, OURS)));
+    assertThat(consents(ledger, audit.toArray(AuditEvent[]::new)))
+        .as("granted before a lost erasure")
+        .isFalse();
+    assertThat(ledger.choices().of(42, "training")).contains(Choice.Action.GRANT);
+
+    audit.add(of(erase, 9, OURS));
+    assertThat(consents(ledger, audit.toArray(AuditEvent[]::new))).isFalse();
+    assertThat(ledger.choices().isErased(42)).isTrue();
   }
 
   private static AuditEvent of(Choice choice, long stamp, long lineage) {
