@@ -30,16 +30,8 @@ class RepeatedImportTest extends OnALocalCluster {
     String rows =
         file("choices.csv", "member,purpose,choice\n7,ads,grant\n8,ads,grant\n42,ads,grant\n");
 
-    // The first run ends as it shows its progress, before its first batch.
-    PrintWriter broken =
-        new PrintWriter(new StringWriter()) {
-          @Override
-          public void write(String text, int from, int length) {
-            Preconditions.checkState(!text.contains("0 of 3"), "cut short");
-          }
-        };
-    assertThat(Pmesh.showingOn(broken, "consent", "import", rows, "--cluster=" + cluster().dir()))
-        .isNotZero();
+    cutShort(rows, "0 of 3");
+    assertThat(consenting()).isEmpty();
     pmesh(0, "consent", "withdraw", "42", "ads");
 
     String shown = pmesh(0, "consent", "import", rows);
@@ -50,6 +42,12 @@ class RepeatedImportTest extends OnALocalCluster {
         .as("after a whole run it is a new import")
         .containsExactly(7L, 8L, 42L);
 
+    cutShort(rows, "3 of 3");
+    pmesh(0, "consent", "withdraw", "8", "ads");
+    assertThat(pmesh(0, "consent", "import", rows)).contains("since the import began: 1");
+    assertThat(consenting()).as("the first run had granted hers").containsExactly(7L, 42L);
+    pmesh(0, "consent", "grant", "8", "ads");
+
     String erasure = "member,purpose,choice\n8,,erase\n";
     assertThat(pmesh(1, "consent", "import", file("back.csv", erasure + "8,ads,grant")))
         .contains("row 3: a grant cannot follow");
@@ -58,6 +56,19 @@ class RepeatedImportTest extends OnALocalCluster {
         .contains("erase --again", "count as complete");
     assertThat(consenting()).containsExactly(7L, 42L);
     assertThat(pmesh(1, "consent", "import")).contains("give a FILE");
+  }
+
+  /** The run ends as it shows that progress. */
+  private void cutShort(String rows, String progress) {
+    PrintWriter broken =
+        new PrintWriter(new StringWriter()) {
+          @Override
+          public void write(String text, int from, int length) {
+            Preconditions.checkState(!text.contains(progress), "cut short");
+          }
+        };
+    assertThat(Pmesh.showingOn(broken, "consent", "import", rows, "--cluster=" + cluster().dir()))
+        .isNotZero();
   }
 
   private List<Long> consenting() {
