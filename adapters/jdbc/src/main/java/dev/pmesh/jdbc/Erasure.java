@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -40,8 +41,10 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -70,6 +73,12 @@ import org.jspecify.annotations.Nullable;
 public final class Erasure {
   /** A trigger may copy what is deleted to another table, whose own triggers may do so again. */
   private static final int ROUNDS = 10;
+
+  /** So many failed transactions may go into finding the members whose rows cannot be deleted. */
+  private static final int MOST_SPLITS = 200;
+
+  /** The classes of SQLSTATE that some rows cause: bad data, a constraint, or a trigger's RAISE. */
+  private static final Pattern OF_SOME_ROWS = Pattern.compile("(22|23|P0)...");
 
   private static final String UNVEIL =
       "SELECT string_agg(pmesh.unveil(rel), ';') FROM unnest(?::int8[]::oid[]) rel";
@@ -445,23 +454,42 @@ public final class Erasure {
     return ids;
   }
 
+  /** A transaction that some members' rows stop is tried again with each half of the members. */
   private Outcome erase(Set<String> ids, String who, Consumer<List<AuditEvent>> audit)
       throws SQLException {
     Schema now = new Schema(Installation.read(Access.on(operator)));
     List<Set<Table>> groups =
         ErasureGroups.of(operator, tables.keySet(), table -> written(now, table));
     Outcome all = new Outcome(new TreeMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+    int splits = 0;
     for (Set<Table> group : groups) {
-      try {
-        Outcome some = erase(group, ids, who, audit);
-        some.erased.forEach((table, rows) -> all.erased.merge(table, rows, Long::sum));
-        all.left.putAll(some.left);
-      } catch (SQLException e) {
-        if (groups.size() == 1 || operator.isClosed()) {
-          throw e;
+      Deque<Set<String>> due = new ArrayDeque<>(List.of(ids));
+      while (!due.isEmpty()) {
+        Set<String> few = due.pop();
+        try {
+          Outcome some = erase(group, few, who, audit);
+          some.erased.forEach((table, rows) -> all.erased.merge(table, rows, Long::sum));
+          all.left.putAll(some.left);
+        } catch (SQLException e) {
+          if (!OF_SOME_ROWS.matcher(String.valueOf(e.getSQLState())).matches()) {
+            if ((groups.size() == 1 && splits == 0) || operator.isClosed()) {
+              throw e;
+            }
+            group.forEach(table -> all.left.putIfAbsent(table, "its transaction failed"));
+            all.others.add(String.valueOf(e.getMessage()));
+            due.clear();
+          } else if (few.size() > 1 && splits++ < MOST_SPLITS) {
+            Iterables.partition(few, (few.size() + 1) / 2)
+                .forEach(half -> due.push(new TreeSet<>(half)));
+          } else {
+            countApart(group, few)
+                .keySet()
+                .forEach(table -> all.left.putIfAbsent(table, "its transaction failed"));
+            String whose =
+                few.size() == 1 ? Iterables.getOnlyElement(few) : few.size() + " members";
+            all.others.add("the rows of " + whose + " cannot be deleted: " + e.getMessage());
+          }
         }
-        group.forEach(table -> all.left.putIfAbsent(table, "its transaction failed"));
-        all.others.add(String.valueOf(e.getMessage()));
       }
     }
     return all;

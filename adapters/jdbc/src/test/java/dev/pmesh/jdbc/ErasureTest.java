@@ -120,6 +120,38 @@ class ErasureTest extends OnOwnDatabase {
     assertThat(asSuperuser("SELECT id FROM t_hers_texts")).containsOnly("1", "03");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t_bills (payer int REFERENCES t_hers); INSERT INTO t_bills VALUES (2)",
+        """
+        CREATE TABLE t_bills (payer int REFERENCES t_hers DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO t_bills VALUES (2)""",
+        """
+        CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN IF OLD.id = 2 THEN RAISE ''unpaid t_bills''; END IF; RETURN OLD; END';
+        CREATE TRIGGER hold BEFORE DELETE ON t_hers FOR EACH ROW EXECUTE FUNCTION hold()"""
+      })
+  void oneMemberWhoseRowsCannotGoHoldsUpNoOther(String obstacle) throws SQLException {
+    create(
+        "CREATE TABLE t_hers (id int PRIMARY KEY); INSERT INTO t_hers VALUES (1), (2), (3), (4);"
+            + obstacle);
+    List<String> members = List.of("1", "2", "3");
+    members.forEach(site.mesh::erase);
+
+    try (Connection operator = site.operator()) {
+      Erasure erasure = new Erasure(operator, site.mesh.enforcer("app").gate().policy());
+      assertThatThrownBy(() -> erasure.erase(members, "ops", records -> {}, id -> {}))
+          .hasMessageContainingAll("the rows of 2 ", "t_bills")
+          .isInstanceOfSatisfying(
+              Erasure.IncompleteException.class,
+              partly -> assertThat(partly.erased()).isEqualTo(Map.of("members", 2L, "t_hers", 2L)));
+    }
+
+    assertThat(asSuperuser("SELECT id FROM t_hers")).containsOnly("2", "4");
+    assertThat(asSuperuser("SELECT id FROM members")).containsOnly("2");
+  }
+
   @Test
   void aRenamedTableAndColumnStayUnderSubjects() throws SQLException {
     create(HERS);

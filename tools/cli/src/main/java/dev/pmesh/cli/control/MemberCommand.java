@@ -36,7 +36,7 @@ public final class MemberCommand extends AdminCommand {
             control,
             new RemoteRegistry(admin.registry()),
             admin.policy(),
-            rows -> rows.count(member));
+            (rows, problems) -> rows.count(member));
     held.problems().forEach(problem -> output.note("warning: " + problem));
     Map<String, Object> fields = Fields.of(report);
     fields.put("stores", report.getStoresMap());

@@ -5,16 +5,18 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.control.FenceNotes;
 import dev.pmesh.cli.control.MemberIds;
+import dev.pmesh.jdbc.Erasure;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.admin.ConsentClient;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -58,7 +60,6 @@ public final class EraseCommand implements Subcommand {
   public Integer call() throws IOException {
     List<String> members = whom.file == null ? whom.members : read(whom.file);
     List<Choice> erasures = members.stream().map(ids.reading()::erase).toList();
-    Set<String> lookalikes = new TreeSet<>();
     MembersRows.Found erased;
     try (Decisions admin = new Decisions(control)) {
       ConsentClient consent = admin.consent();
@@ -70,26 +71,37 @@ public final class EraseCommand implements Subcommand {
               control,
               admin.registry(),
               consent.inForce(),
-              rows -> {
-                if (whom.again) {
-                  return rows.repeat(admin.who(), admin::record);
-                }
-                var theirs = rows.erase(members, admin.who(), admin::recordAll, lookalikes::add);
-                if (rows.isBehind()) {
-                  rows.repeat(admin.who(), admin::record);
-                }
-                return theirs;
-              });
+              (rows, problems) ->
+                  whom.again
+                      ? rows.repeat(admin.who(), admin::record)
+                      : erase(members, rows, admin, problems));
     }
-    lookalikes.forEach(
-        id ->
-            erased
-                .problems()
-                .add("some have the id " + id + ": erase that too if it is the same member's"));
     erased.problems().forEach(problem -> output.note("pmesh: rows may be left: " + problem));
     erased.receipts().forEach(receipt -> output.note(receipt.describe()));
     output.result(erased, "Rows erased: " + erased.describe());
     return erased.problems().isEmpty() ? OK : FAILED;
+  }
+
+  private static Map<String, Long> erase(
+      List<String> members, Erasure rows, Decisions admin, Consumer<String> problems)
+      throws SQLException {
+    Map<String, Long> theirs =
+        rows.erase(
+            members,
+            admin.who(),
+            admin::recordAll,
+            id ->
+                problems.accept(
+                    "some have the id " + id + ": erase that too if it is the same member's"));
+    try {
+      if (rows.isBehind()) {
+        rows.repeat(admin.who(), admin::record);
+      }
+    } catch (SQLException e) {
+      // The receipt must still have what went of theirs.
+      problems.accept(String.valueOf(e.getMessage()));
+    }
+    return theirs;
   }
 
   /** The whole file is checked before anybody is erased. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -31,9 +32,9 @@ public final class MembersRows {
   private static final String NONE_GIVEN =
       "no database was looked at; name each with --database or --url";
 
-  /** Gives the number of rows that it has met, by table. */
+  /** Gives the number of rows that it has met, by table, and tells why there may be more. */
   public interface Visit {
-    Map<String, Long> in(Erasure database) throws SQLException;
+    Map<String, Long> in(Erasure database, Consumer<String> problems) throws SQLException;
   }
 
   /**
@@ -109,21 +110,20 @@ public final class MembersRows {
                       ? Credentials.load(operator)
                       : control.credentials(Role.OPERATOR));
       int problems = found.problems.size();
+      Consumer<String> problem = why -> found.problems.add(Databases.name(database) + ": " + why);
       int tables = 0;
       Map<String, Long> rows = Map.of();
       try (Connection primary = new ShardCheck(source, registry).primary().getConnection()) {
         Erasure erasure = new Erasure(primary, policy, registry);
         unvisited.remove(erasure.database());
         tables = erasure.searched();
-        rows = visit.in(erasure);
-        erasure
-            .unsearched()
-            .forEach(why -> found.problems.add(Databases.name(database) + ": " + why));
+        rows = visit.in(erasure, problem);
+        erasure.unsearched().forEach(problem);
       } catch (SQLException e) {
         if (e instanceof Erasure.IncompleteException partly) {
           rows = partly.erased();
         }
-        found.problems.add(Databases.name(database) + ": " + e.getMessage());
+        problem.accept(String.valueOf(e.getMessage()));
       }
       String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
       found.add(

@@ -98,7 +98,8 @@ class ConsentCommandsTest extends OnALocalCluster {
                 assertThat(pmesh(0, "consent", "show", "42"))
                     .contains("not allowed, by choice", "withdraw ads as 0042"));
 
-    assertThat(pmesh(1, "consent", "erase", "02")).contains("some have the id 2", "erased: none");
+    assertThat(pmesh(1, "consent", "erase", "02"))
+        .contains("some have the id 2", "erased: none", "tables, incomplete at");
     assertThat(pmesh(1, "consent", "erase", "--file", file("bad.txt", "1\n4,000\n")))
         .contains("bad.txt: line 2");
     assertThat(pmesh(0, "consent", "erase", "--file", file("ids.txt", "\uFEFF2\r\n\r\n77\r\n")))
