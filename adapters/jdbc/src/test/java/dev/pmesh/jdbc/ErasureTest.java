@@ -153,6 +153,34 @@ class ErasureTest extends OnOwnDatabase {
   }
 
   @Test
+  void idsOfAllKindsGoInOneBatchUnderEachOfTheirSpellings() throws SQLException {
+    String uuid = "0f8fad5b-d9cb-469f-a165-70867728950e";
+    String bare = "0F8FAD5BD9CB469FA16570867728950E";
+    create(
+        """
+        CREATE TABLE t_hers (id) AS VALUES ('%1$s'), (upper('%1$s')), ('%2$s'), ('Zoë'), ('zoë'),
+          ('o''hara@x.org'), ('-5'), ('007'), ('2'), ('1');
+        CREATE TABLE t_hers_fixed AS SELECT id::char(40) FROM t_hers;
+        CREATE TABLE t_hers_uuids (id) AS VALUES ('%1$s'::uuid);
+        CREATE TABLE t_hers_numbers (id) AS VALUES (-5), (7), (2), (1)"""
+            .formatted(uuid, bare));
+    List<String> members = List.of(bare, "Zoë", "o'hara@x.org", "-5", "007", "2", "9000000000");
+    members.forEach(site.mesh::erase);
+    List<String> lookalikes = new ArrayList<>();
+
+    try (Connection operator = site.operator()) {
+      new Erasure(operator, site.mesh.enforcer("app").gate().policy())
+          .erase(members, "ops", records -> {}, lookalikes::add);
+    }
+
+    assertThat(lookalikes).containsExactly("7");
+    assertThat(asSuperuser("SELECT id FROM t_hers")).containsOnly("zoë", "1");
+    assertThat(asSuperuser("SELECT id::text FROM t_hers_fixed")).containsOnly("zoë", "1");
+    assertThat(asSuperuser("SELECT id FROM t_hers_uuids")).isEmpty();
+    assertThat(asSuperuser("SELECT id FROM t_hers_numbers")).containsOnly("7", "1");
+  }
+
+  @Test
   void aRenamedTableAndColumnStayUnderSubjects() throws SQLException {
     create(HERS);
     site.create("ALTER TABLE t_hers RENAME TO t_likes; ALTER TABLE t_likes RENAME id TO member");
