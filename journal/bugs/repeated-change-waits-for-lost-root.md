@@ -8,4 +8,6 @@
 
 **Fix.** The root that was asked last is watched, and its failure ends the attempt. Silence shows within 0.9 s. The question that dates a grant is hedged too. A repeat keeps its stamp, so it overtakes none of the member's later choices.
 
+**What is left.** With six threads changing choices and each of three nodes frozen in turn, twice, the slowest commit took 1.5 to 4.3 s on a busy machine. None failed. By the code, the roots write their audit to one warden after another, and wait 3 s for a silent one.
+
 **Test.** `HedgedCallTest.aWatchedCallNeverGoesBackToWaitingForALostNode`.
