@@ -2,8 +2,6 @@ package dev.pmesh.weaver.reactive;
 
 import static net.bytebuddy.matcher.ElementMatchers.isBridge;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
-import static net.bytebuddy.matcher.ElementMatchers.named;
-import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 
@@ -22,14 +20,15 @@ import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 import net.bytebuddy.implementation.bytecode.assign.Assigner;
 
 /**
- * An operator of Reactor's or RxJava's that shares one subscription, such as {@code cache}, keeps
- * the label of what has come through it.
+ * An operator of Reactor's, RxJava's or Mutiny's that shares one subscription, such as {@code
+ * cache}, keeps the label of what has come through it.
  */
 @AutoService(Weaving.class)
 public final class ReactiveStreams implements Weaving {
   static final String ORIGIN = "a shared stream";
   static final String REACTOR = "reactor.core.publisher.";
   static final String RX_OPERATORS = "io.reactivex.rxjava3.internal.operators.";
+  private static final String MUTINY = "io.smallrye.mutiny.operators.";
   private static final int PRUNE_EVERY = 64;
 
   /** For each sharing operator, the requests that may be waiting for its next value. */
@@ -52,11 +51,28 @@ public final class ReactiveStreams implements Weaving {
         Subscribe.class,
         "$PublishSubscriber",
         SignalToParent.class);
+    share(weaver, MUTINY + "uni.UniMemoizeOp", Subscribe.class, "", Signal.class);
+    share(weaver, MUTINY + "multi.MultiCacheOp", Subscribe.class, "", Signal.class);
     share(
-        weaver, "io.smallrye.mutiny.operators.uni.UniMemoizeOp", Subscribe.class, "", Signal.class);
+        weaver,
+        MUTINY + "multi.replay.ReplayOperator",
+        Subscribe.class,
+        "$UpstreamSubscriber",
+        SignalToOuter.class);
+    share(
+        weaver,
+        MUTINY + "multi.multicast.MultiPublishOp",
+        SubscribeToCurrent.class,
+        "$PublishSubscriber",
+        SignalToCurrent.class);
     share(weaver, REACTOR + "NextProcessor", Subscribe.class, "", Signal.class);
     for (String kind :
-        List.of("single.Single", "maybe.Maybe", "observable.Observable", "flowable.Flowable")) {
+        List.of(
+            "single.Single",
+            "maybe.Maybe",
+            "completable.Completable",
+            "observable.Observable",
+            "flowable.Flowable")) {
       share(weaver, RX_OPERATORS + kind + "Cache", Subscribe.class, "", Signal.class);
     }
     Map.of(
@@ -77,16 +93,14 @@ public final class ReactiveStreams implements Weaving {
   private static void share(
       Weaver weaver, String operator, Class<?> subscribe, String inner, Class<?> signal) {
     weaver.advise(operator, nameMatches("subscribe.*|block").and(not(isBridge())), subscribe);
-    if (operator.startsWith(REACTOR)) {
-      weaver.advise(
-          operator,
-          nameMatches("subscribe(OrReturn)?")
-              .and(takesArgument(0, named("reactor.core.CoreSubscriber"))),
-          KeepZone.class);
-    }
+    weaver.advise(
+        operator,
+        nameMatches("subscribe(OrReturn|Actual)?")
+            .and(takesArgument(0, type -> OwnZoneSubscriber.TYPES.contains(type.getName()))),
+        KeepZone.class);
     weaver.advise(
         operator + inner,
-        namedOneOf("onNext", "onSuccess", "onError", "onItem", "onFailure"),
+        nameMatches("on(Next|Success|Item|Error|Failure|Complete|Completion)"),
         signal);
   }
 
@@ -112,9 +126,8 @@ public final class ReactiveStreams implements Weaving {
   static final class KeepZone {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 0, typing = Assigner.Typing.DYNAMIC))
-    static Object enter(@Advice.This Object operator, @Advice.Argument(0) Object subscriber)
-        throws ClassNotFoundException {
-      return OwnZoneSubscriber.around(operator, subscriber);
+    static Object enter(@Advice.Argument(0) Object subscriber) {
+      return OwnZoneSubscriber.around(subscriber);
     }
   }
 
@@ -150,7 +163,14 @@ public final class ReactiveStreams implements Weaving {
     }
   }
 
-  /** An operator of RxJava's and its connections have only this reference in common. */
+  static final class SignalToOuter {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("this$0") Object operator) {
+      Signal.enter(operator);
+    }
+  }
+
+  /** An operator of RxJava's or Mutiny's and its connections have only this reference in common. */
   static final class SubscribeToCurrent {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("current") Object shared) {
