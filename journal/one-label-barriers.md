@@ -11,7 +11,7 @@ The barriers are woven before `main`, long before a policy has come.
 | **Take them out when the policy says so** | Chosen. The process is first marked as having one label for good. Then a thread weaves the loaded classes again, with only the ways out. It also works when the policy changes later. |
 | The same, and put them back for a later enforcer | Not built. A method that began meanwhile would keep no barriers, and that would fail open. |
 
-They go only if no other enforcer has started in the JVM, since its data's stamps would be read by nobody. One that starts later has one label too, and the log says so. The test kit's enforcers guard no process and keep their barriers.
+They go only if no other enforcer has started in the JVM, since its data's stamps would be read by nobody. One that starts later [shares one label](bugs/one-label-beside-another.md) with the first, and the log says so. The test kit's enforcers guard no process and keep their barriers.
 
 To gain `one_label` is a tightening, and to lose it needs the owners, as before.
 

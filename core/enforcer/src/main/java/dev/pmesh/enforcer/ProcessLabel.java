@@ -1,5 +1,7 @@
 package dev.pmesh.enforcer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.MapMaker;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,12 @@ final class ProcessLabel {
 
   /** The classes that need the heap's barriers and could not be given them. */
   private static final Set<String> UNWOVEN = ConcurrentHashMap.newKeySet();
+
+  /** Stands among those once no class has any. No exemption can name it. */
+  private static final String EVERY_CLASS = "every class";
+
+  /** From then on, what all enforcers of this JVM have held, as they share one heap. */
+  private static final AtomicReference<Label> HELD_BY_ANY = new AtomicReference<>(Label.PUBLIC);
 
   private final String service;
   private @Nullable Policy latest;
@@ -63,17 +72,27 @@ final class ProcessLabel {
     }
     latest = policy;
     floor = floor.join(lacked);
-    hold(Label.PUBLIC);
+    holdHere(requireNonNull(HELD_BY_ANY.get()));
   }
 
   /** Call it before any code can see the data. */
-  synchronized void hold(Label label) {
+  void hold(Label label) {
+    Label own = holdHere(label);
+    if (UNWOVEN.contains(EVERY_CLASS)) {
+      Label all = HELD_BY_ANY.accumulateAndGet(own, Label::join);
+      LIVE.forEach(process -> process.holdHere(all));
+    }
+  }
+
+  /** Gives all that this one has held. */
+  private synchronized Label holdHere(Label label) {
     everHeld = everHeld.join(label);
     if (oneLabel) {
       floor = floor.join(label);
     } else if (isBlind() && !floor.covers(everHeld)) {
       floor = floor.join(everHeld);
     }
+    return everHeld;
   }
 
   /** Whether some code may pass any data to any work unseen. */

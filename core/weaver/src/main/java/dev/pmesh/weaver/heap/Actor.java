@@ -35,7 +35,9 @@ final class Actor {
   /** The same, outside an {@link Initialisation}. */
   static @Nullable Label labelHeld(@Nullable Zone zone) {
     Label held = zone == null ? Custody.held().join(Variables.untracked()) : zone.label();
-    return Label.PUBLIC.covers(held) || (zone != null && zone.gate().hasOneLabel()) ? null : held;
+    // While the barriers are in, another service in this JVM may read what is written.
+    boolean needless = !HeapBarriers.areInCode() && zone != null && zone.gate().hasOneLabel();
+    return needless || Label.PUBLIC.covers(held) ? null : held;
   }
 
   static long request() {

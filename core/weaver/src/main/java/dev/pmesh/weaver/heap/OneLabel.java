@@ -23,8 +23,8 @@ public final class OneLabel {
     enforcers++;
     if (!HeapBarriers.areInCode()) {
       log.warn(
-          "This JVM's first enforcer has one_label, so it has no heap barriers. All work of a later"
-              + " enforcer also has the label of all that it has held.");
+          "This JVM's first enforcer has one_label, so it has no heap barriers. All work of each"
+              + " enforcer now has the label of all that any of them has held.");
     }
   }
 
@@ -47,7 +47,7 @@ public final class OneLabel {
       if (enforcers > 1 || !HeapBarriers.areInCode()) {
         return;
       }
-      Custody.noteUnwoven("every class"); // No exemption can name it.
+      Custody.noteUnwoven("every class"); // ProcessLabel knows this name.
       HeapBarriers.leaveOutFromNowOn();
     }
     HeapBarriers.weaveAgain();

@@ -109,9 +109,26 @@ class JvmsTest {
         }
       }
       mesh.assertRaises(() -> assertThat(note.text).isEqualTo("a faith"));
+      mesh.mesh.apply(MeshFixture.POLICY); // It has one label until it restarts.
+      mesh.assertRaises(() -> assertThat(last).isEqualTo("a faith"));
 
       // Another service's write shows whether the loaded code still has barriers.
       Enforcer later = mesh.mesh.enforcer("ranker");
+      inAZone(
+          later,
+          Label.PUBLIC,
+          () -> {
+            assertThat(Zone.current().label().covers(mesh.religion)).isEqualTo(isAlone);
+            assertThat(note.text).isEqualTo("a faith");
+            assertThat(Zone.current().label().covers(mesh.religion)).isTrue();
+          });
+      Label affinity = mesh.mesh.label("affinity");
+      inAZone(later, affinity, () -> note.keep("a score"));
+      mesh.request(
+          () -> {
+            assertThat(note.text).isEqualTo("a score");
+            assertThat(mesh.sendTo("ranker")).contains("affinity");
+          });
       Note other = new Note();
       inAZone(later, mesh.religion, () -> other.keep("a faith"));
       assertThat(Stamps.ofAll(other) == null).isEqualTo(isAlone);
