@@ -41,6 +41,7 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | A server's pooled objects, such as its responses | A stamp would pass to the object's next user |
 | Native memory | No bytecode touches it |
 | A variable whose scope is opened and closed behind an interface | A method is woven before its callees are known. To track all variables of all methods would put a call at each load and store |
+| A collection that changes under a stream that is kept | The collection is read when the stream is made. A stream runs once, so requests seldom share one. See [racing-call-unlabelled](racing-call-unlabelled.md) |
 | A write that did not happen | No code runs, so no barrier can. To label all that a branch could have written takes an analysis of the whole program |
 | A method that is running at a late attach | The JVM does not take new code for it |
 

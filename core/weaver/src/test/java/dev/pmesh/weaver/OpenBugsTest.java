@@ -183,6 +183,16 @@ class OpenBugsTest extends MeshFixture {
   }
 
   @Test
+  void whatIsPutUnderAStreamThatIsKept() throws Exception {
+    List<String> texts = new ArrayList<>();
+    Stream<String> later = texts.stream();
+    request(() -> texts.add(readReligion()));
+    assertRaises(() -> assertThat(texts.stream().toList()).containsExactly(FAITH));
+    boolean raised = raises(() -> assertThat(later.toList()).containsExactly(FAITH));
+    ExpectedFailure.of("unseen-places", () -> assertThat(raised).isTrue());
+  }
+
+  @Test
   void thePositionOfASharedIterator() throws Exception {
     ListIterator<String> cursor = List.of("tea", FAITH).listIterator();
     request(

@@ -8,7 +8,8 @@ import org.objectweb.asm.Type;
 final class Arguments {
   private static final Pattern OUTPUT =
       Pattern.compile(
-          "java/(lang/(Appendable|StringBuilder|StringBuffer)|io/\\w*(Writer|OutputStream|PrintStream))");
+          "java/(lang/(Appendable|StringBuilder|StringBuffer)|io/\\w*(Writer|OutputStream|PrintStream))"
+              + "|com/google/protobuf/CodedOutputStream");
 
   private static final Pattern READS_AN_OUTPUT =
       Pattern.compile("append|insert|contentEquals|compareTo|<init>|makeConcat.*");

@@ -60,8 +60,8 @@ final class Backing {
           "(?i).*(keySet|values|entrySet|entries|keys|view|asMap|inverse|cellSet|rowMap|columnMap|elementSet)"
               + "|descending.*|defaults|textOut|charOut|psOut|formatter");
 
-  private static final Set<String> UNTYPED_LINKS =
-      Set.of("java.util.Arrays$ArrayList.a", "java.nio.DirectByteBuffer.att");
+  private static final Pattern UNTYPED_LINKS =
+      Pattern.compile("java\\.util\\.Arrays\\$ArrayList\\.a|java\\.nio\\.Direct\\w+\\.att");
 
   /** What Netty's buffers and the JDK's {@link Segments} may have been wrapped around. */
   private static final Set<String> WRAPPED =
@@ -283,7 +283,9 @@ final class Backing {
     }
     return (holdsContents(type) && !Map.Entry.class.isAssignableFrom(type))
         || (type.isArray() && Buffer.class.isAssignableFrom(field.getDeclaringClass()))
-        || UNTYPED_LINKS.contains(field.getDeclaringClass().getName() + "." + field.getName());
+        || UNTYPED_LINKS
+            .matcher(field.getDeclaringClass().getName() + "." + field.getName())
+            .matches();
   }
 
   static void readThrough(Object holder) {

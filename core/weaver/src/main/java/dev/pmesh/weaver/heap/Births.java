@@ -190,13 +190,10 @@ final class Births {
   }
 
   private static boolean groups(Body body, Body.Step step) {
-    return body.steps.stream()
-        .anyMatch(
-            before ->
-                before.next() == step.code()
-                    && before.code() instanceof MethodInsnNode collector
-                    && collector.owner.equals("java/util/stream/Collectors")
-                    && collector.name.equals("groupingBy"));
+    MethodInsnNode collector = body.callBefore(step);
+    return collector != null
+        && collector.owner.equals("java/util/stream/Collectors")
+        && collector.name.equals("groupingBy");
   }
 
   private static boolean leavesANewObject(Body body, Body.Step step, MethodInsnNode call) {

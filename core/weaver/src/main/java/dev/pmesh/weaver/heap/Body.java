@@ -156,6 +156,12 @@ final class Body {
     method.instructions.insertBefore(step.code, code);
   }
 
+  /** The call that the step follows at once, if it follows one. */
+  @Nullable MethodInsnNode callBefore(Step step) {
+    int at = steps.indexOf(step) - 1;
+    return at >= 0 && steps.get(at).code instanceof MethodInsnNode call ? call : null;
+  }
+
   /** What is put in last runs first. */
   void after(Step step, InsnList code) {
     method.instructions.insert(step.code, code);

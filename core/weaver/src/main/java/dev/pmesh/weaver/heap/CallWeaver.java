@@ -126,6 +126,10 @@ final class CallWeaver {
 
   private void weave() {
     AbstractInsnNode end = step.code().getNext();
+    if (fillsWhatAFunctionGives()) {
+      Site site = new Site(position, "a stream's result", position.className());
+      body.after(step, Code.of(Code.op(DUP), Code.site(site), Code.hook("filled")));
+    }
     InsnList barriers = onArguments();
     if (hasAnEffect(call)
         && !Evictions.asksItsOwnSize(body, step)
@@ -295,6 +299,19 @@ final class CallWeaver {
         && (body.owner.version & 0xFFFF) >= V1_7
         && !(index == types.length - 1
             && step.code().getPrevious() instanceof InvokeDynamicInsnNode);
+  }
+
+  /** That may be a shared container, and the stream may raise its zone once it has asked for it. */
+  private boolean fillsWhatAFunctionGives() {
+    if (call.name.equals("toArray")) {
+      return call.owner.startsWith("java/util/")
+          && call.desc.startsWith("(Ljava/util/function/IntFunction;");
+    }
+    if (!call.name.equals("collect") || !call.owner.startsWith("java/util/stream/")) {
+      return false;
+    }
+    MethodInsnNode maker = types.length == 1 ? body.callBefore(step) : call;
+    return maker != null && maker.desc.contains("Ljava/util/function/Supplier;");
   }
 
   private boolean suppliesAStreamsResult(Type type) {

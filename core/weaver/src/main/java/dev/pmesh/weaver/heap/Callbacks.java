@@ -90,16 +90,24 @@ final class Callbacks {
   static Supplier<Object> stampingItsResult(Supplier<?> supplier, Site site) {
     return () -> {
       Object container = supplier.get();
-      Backing.writeThrough(container, site);
-      // To group into a map adds to the groups that it has already.
-      if (container instanceof Map<?, ?> groups) {
-        for (Object group : groups.values()) {
-          if (group != null && Backing.of(group.getClass()).isContainer()) {
-            Backing.writeThrough(group, site);
-          }
-        }
-      }
+      stampAResult(container, site);
       return container;
     };
+  }
+
+  static void stampAResult(Object container, Site site) {
+    if (Actor.labelOfWrites() == null
+        || (container instanceof Object[] array && array.length == 0)) {
+      return;
+    }
+    Backing.writeThrough(container, site);
+    // To group into a map adds to the groups that it has already.
+    if (container instanceof Map<?, ?> groups) {
+      for (Object group : groups.values()) {
+        if (group != null && Backing.of(group.getClass()).isContainer()) {
+          Backing.writeThrough(group, site);
+        }
+      }
+    }
   }
 }

@@ -433,6 +433,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected void onFilled(Object result, int site) {
+    Callbacks.stampAResult(result, Site.numbered(site));
+  }
+
+  @Override
   protected Object onCollectInto(Object supplier, int site) {
     return Callbacks.stampingItsResult((Supplier<?>) supplier, Site.numbered(site));
   }

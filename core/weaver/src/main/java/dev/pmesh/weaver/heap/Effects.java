@@ -156,12 +156,11 @@ final class Effects {
       if (call.isNamed(POLLS) && (receiver == LinkedList.class || receiver == ArrayDeque.class)) {
         return new Polling(access);
       }
-      if (RisingWrite.mayBe(access, receiver)) {
-        return new RisingWrite(access, null, null);
-      }
-      return write == Access.Write.IF_FLUENT || call.isNamed(STORES)
-          ? Parts.storing(access, base)
-          : access;
+      Effect whole =
+          write == Access.Write.IF_FLUENT || call.isNamed(STORES)
+              ? Parts.storing(access, base)
+              : access;
+      return RisingWrite.mayBe(access, receiver) ? new RisingWrite(access, whole, null) : whole;
     }
     if (Map.class.isAssignableFrom(receiver) && call.isNamed(COUNTS)) {
       return backing.counting;

@@ -773,6 +773,14 @@ public abstract class Hooks extends SlowPaths {
     slow.onAfter(result, call.effect, receiver, first);
   }
 
+  /** A stream has filled this. */
+  @OutOfLine
+  public static void filled(@Nullable Object result, int site) {
+    if (on && result != null && !isWritableByKey(result)) {
+      slow.onFilled(result, site);
+    }
+  }
+
   /** A stream will fill what this supplier gives. */
   public static @Nullable Object collectInto(@Nullable Object supplier, int site) {
     return on && supplier != null ? slow.onCollectInto(supplier, site) : supplier;

@@ -110,6 +110,10 @@ final class JdkWeaver {
           ".*/(?!TreeMap.KeySet)((Linked|Concurrent)?Hash|Tree)Map"
               + "\\$(Linked)?(KeySet|Values|EntrySet)(View)?");
 
+  /** These show what other threads put after they began. */
+  private static final Pattern IS_A_LIVE_ITERATOR =
+      Pattern.compile(".*/Concurrent(Hash|SkipList)Map\\$(Key|Value|Entry)Iterator");
+
   /** The other views among the containers' inner classes. They may be kept while it changes. */
   private static final Set<String> OTHER_VIEWS =
       parts()
@@ -175,7 +179,9 @@ final class JdkWeaver {
                 .map(Type::getInternalName)
                 .filter(
                     part ->
-                        HAS_ENTRIES.matcher(part).matches() || IS_A_VIEW.matcher(part).matches()))
+                        HAS_ENTRIES.matcher(part).matches()
+                            || IS_A_VIEW.matcher(part).matches()
+                            || IS_A_LIVE_ITERATOR.matcher(part).matches()))
         .flatMap(names -> names);
   }
 
@@ -201,6 +207,8 @@ final class JdkWeaver {
           weaveBuffer(method);
         } else if (OTHER_VIEWS.contains(type.name)) {
           weaveView(method);
+        } else if (IS_A_LIVE_ITERATOR.matcher(type.name).matches()) {
+          weaveLiveIterator(type, method);
         } else if (VALUES.contains(type.name) || type.name.equals(TEXT)) {
           weaveValue(type.name, method);
         } else if (kindOf(type.name) != 0 || IS_A_VIEW.matcher(type.name).matches()) {
@@ -292,6 +300,21 @@ final class JdkWeaver {
       method.instructions.insert(Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
     } else if (READS.matcher(method.name).matches()) {
       atReturns(method, () -> Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
+    }
+  }
+
+  private static void weaveLiveIterator(ClassNode type, MethodNode method) {
+    if (method.name.equals("next")) {
+      String map = type.name.substring(0, type.name.indexOf('$'));
+      String link = map.endsWith("HashMap") ? "map" : "this$0";
+      atReturns(
+          method,
+          () ->
+              Code.of(
+                  Code.load(0),
+                  new FieldInsnNode(GETFIELD, type.superName, link, "L" + map + ";"),
+                  Code.number(kindOf(map)),
+                  Code.hook("readKindInJdk")));
     }
   }
 

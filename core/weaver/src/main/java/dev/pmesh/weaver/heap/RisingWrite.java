@@ -1,25 +1,41 @@
 package dev.pmesh.weaver.heap;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.policy.Label;
+import java.io.Flushable;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write that runs other code on the way, such as a comparator or a lazy view's function. If that
- * raises the zone, what was written has the higher label.
+ * A write that runs other code on the way, such as a comparator, a lazy view's function, a stream's
+ * {@code read} or an entity's {@code toString}. If that raises the zone, what was written has the
+ * higher label.
  *
- * @param rest what the write itself has left to do
+ * @param rest before the call, the write itself. Afterwards, what that has left to do
  * @param label the writer's when the call began
  */
 record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) implements Effect {
   private static final Pattern TAKES_CONTENTS =
-      Pattern.compile("\\([^)]*Ljava/(util/(Collection|Map)|lang/Iterable);.*");
+      Pattern.compile(
+          "\\([^)]*(Ljava/(util/(Collection|List|Set|Map|Iterator|stream/\\w+)|lang/(Iterable|Readable))"
+              + "|InputStream|Reader|/JsonParser);.*");
 
+  private static final Pattern TAKES_ANYTHING =
+      Pattern.compile("\\([^)]*Ljava/lang/(Object|CharSequence);.*");
+
+  /** Whether the call draws on an argument, if its receiver is one of the commonest containers. */
   static boolean takesContents(Call call) {
-    return TAKES_CONTENTS.matcher(call.descriptor()).matches();
+    return takes(call, TAKES_CONTENTS)
+        || (call.owner().equals("java/lang/StringBuilder") && takes(call, TAKES_ANYTHING));
+  }
+
+  private static boolean takes(Call call, Pattern parameters) {
+    return parameters.matcher(call.descriptor()).matches();
   }
 
   static boolean mayBe(Access write, Class<?> receiver) {
@@ -27,22 +43,33 @@ record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) i
         SortedMap.class.isAssignableFrom(receiver)
             || SortedSet.class.isAssignableFrom(receiver)
             || PriorityQueue.class.isAssignableFrom(receiver);
+    // Most others only keep an object that it is given.
+    boolean mayConvert =
+        Appendable.class.isAssignableFrom(receiver)
+            || Flushable.class.isAssignableFrom(receiver)
+            || receiver == StringJoiner.class;
     return write.write() == Access.Write.BEFORE
         && !write.call().takesAFunction()
-        && write.backing().isContainer()
-        && (sorts || takesContents(write.call()));
+        && (sorts
+            || takes(write.call(), TAKES_CONTENTS)
+            || (mayConvert && takes(write.call(), TAKES_ANYTHING)));
   }
 
   @Override
   public Effect before(Object receiver, @Nullable Object first, @Nullable Object last) {
-    Effect left = write.before(receiver, first, last);
+    Effect left = requireNonNull(rest).before(receiver, first, last);
     return new RisingWrite(write, left, Actor.labelOfWrites());
+  }
+
+  @Override
+  public Object callback(Object function, Object receiver, @Nullable Object first) {
+    return rest == null ? function : rest.callback(function, receiver, first);
   }
 
   /** With no label of the start to compare, the rest stamps again whatever the label is. */
   @Override
   public @Nullable Shortcut shortcut() {
-    Shortcut plain = write.shortcut();
+    Shortcut plain = requireNonNull(rest).shortcut();
     return plain == null
         ? null
         : new Shortcut(

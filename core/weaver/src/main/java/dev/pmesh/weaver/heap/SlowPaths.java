@@ -76,6 +76,8 @@ abstract class SlowPaths extends Routes {
   protected abstract void onAfter(
       @Nullable Object result, Object call, Object receiver, @Nullable Object first);
 
+  protected abstract void onFilled(Object result, int site);
+
   protected abstract Object onCollectInto(Object supplier, int site);
 
   protected abstract Object onCapture(Object lambda, int site);
