@@ -16,10 +16,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.commons.dbcp2.BasicDataSource;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.pool2.BaseKeyedPooledObjectFactory;
 import org.apache.commons.pool2.BasePooledObjectFactory;
 import org.apache.commons.pool2.ObjectPool;
 import org.apache.commons.pool2.PooledObject;
 import org.apache.commons.pool2.impl.DefaultPooledObject;
+import org.apache.commons.pool2.impl.GenericKeyedObjectPool;
 import org.apache.commons.pool2.impl.GenericObjectPool;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,47 @@ class LibraryFactsTest extends MeshFixture {
       pool.addObject();
       request(() -> pool.returnObject(pool.borrowObject().append(readReligion())));
       assertRaises(() -> assertThat(pool.borrowObject().toString()).isEqualTo("a faith"));
+    }
+  }
+
+  private static final class Members extends BaseKeyedPooledObjectFactory<String, String> {
+    @Override
+    public String create(String key) {
+      return "about " + key;
+    }
+
+    @Override
+    public PooledObject<String> wrap(String made) {
+      return new DefaultPooledObject<>(made);
+    }
+  }
+
+  @Test
+  void aPoolsKeysKeepTheirLabel() throws Exception {
+    try (var pool = new GenericKeyedObjectPool<>(new Members())) {
+      request(() -> pool.borrowObject(readReligion()));
+      assertRaises(() -> assertThat(pool.getKeys()).containsExactly("a faith"));
+    }
+  }
+
+  @Test
+  void whatAPoolsFactoryMadeKeepsItsLabel() throws Exception {
+    var factory =
+        new BasePooledObjectFactory<String>() {
+          @Override
+          public String create() {
+            return readReligion();
+          }
+
+          @Override
+          public PooledObject<String> wrap(String made) {
+            return new DefaultPooledObject<>(made);
+          }
+        };
+    try (var pool = new GenericObjectPool<>(factory)) {
+      pool.setMinIdle(1);
+      request(pool::preparePool);
+      assertRaises(() -> assertThat(pool.borrowObject()).isEqualTo("a faith"));
     }
   }
 
