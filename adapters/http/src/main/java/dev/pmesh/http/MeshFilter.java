@@ -1,5 +1,6 @@
 package dev.pmesh.http;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -138,6 +139,18 @@ public final class MeshFilter extends HttpFilter {
       // The container's own dispatch to an error page, as after an asynchronous timeout.
       guardAndServe(request, reply.container(), reply, chain);
     }
+  }
+
+  /**
+   * For a framework that routes an admitted request anew by itself: gives it the sources of the
+   * path and query that it now shows.
+   *
+   * @throws FlowException if the service may not have them
+   */
+  public void rerouted(HttpServletRequest request) {
+    Reply reply = Reply.to(request);
+    Preconditions.checkArgument(reply != null, "the filter has not admitted this request");
+    input.dispatched(request, reply.caller(), reply.zone());
   }
 
   /** Tomcat includes its error page in a response that has begun, past the check and the frames. */

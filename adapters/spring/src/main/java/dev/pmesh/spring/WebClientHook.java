@@ -4,19 +4,13 @@ import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAM
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.http.clients.StockClients;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.net.URI;
-import java.time.Duration;
 import java.util.function.Function;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
-import org.springframework.http.HttpMethod;
-import org.springframework.http.client.reactive.ClientHttpRequest;
-import org.springframework.http.client.reactive.JdkClientHttpConnector;
-import reactor.core.publisher.Mono;
 
 /**
  * Hands over the calls of a {@code WebClient} that was made past Boot, on Reactor Netty. Public
@@ -39,37 +33,15 @@ public final class WebClientHook implements Weaving {
         @Advice.Argument(0) Object method,
         @Advice.Argument(1) URI uri,
         @Advice.Argument(2) Function<?, ?> writer) {
-      MeshHttpClient guarded = StockClients.clientFor(uri);
-      return guarded == null ? null : Binding.connect(guarded, netty, method, uri, writer);
+      return StockClients.clientFor(uri) == null
+          ? null
+          : NettyBinding.connect(netty, method, uri, writer);
     }
 
     @Advice.OnMethodExit(inline = false)
     @Advice.AssignReturned.ToReturned(typing = DYNAMIC)
     static Object exit(@Advice.Enter @Nullable Object guarded, @Advice.Return Object own) {
       return guarded != null ? guarded : own;
-    }
-  }
-
-  /** Apart, as WebFlux may be absent. */
-  private static final class Binding {
-    @SuppressWarnings("unchecked")
-    static @Nullable Object connect(
-        MeshHttpClient guarded,
-        @Nullable Object netty,
-        Object method,
-        URI uri,
-        Function<?, ?> writer) {
-      Object settings = netty == null ? null : HttpClientGuards.field(netty, "config");
-      if (settings != null && HttpClientGuards.field(settings, "proxyProviderSupplier") != null) {
-        return null;
-      }
-      var connector = new JdkClientHttpConnector(guarded);
-      if (settings != null
-          && HttpClientGuards.field(settings, "responseTimeout") instanceof Duration limit) {
-        connector.setReadTimeout(limit);
-      }
-      return connector.connect(
-          (HttpMethod) method, uri, (Function<? super ClientHttpRequest, Mono<Void>>) writer);
     }
   }
 }

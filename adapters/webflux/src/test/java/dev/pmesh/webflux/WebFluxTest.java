@@ -3,7 +3,9 @@ package dev.pmesh.webflux;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
+import static org.springframework.cloud.gateway.support.ServerWebExchangeUtils.CIRCUITBREAKER_EXECUTION_EXCEPTION_ATTR;
 
+import com.google.common.base.Throwables;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
@@ -31,7 +33,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
@@ -39,6 +43,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -47,16 +52,24 @@ import org.springframework.cloud.client.loadbalancer.LoadBalanced;
 import org.springframework.cloud.gateway.filter.GlobalFilter;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.http.HttpHeaders;
 import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.reactive.ReactorClientHttpConnector;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestBody;
+import org.springframework.web.bind.annotation.RequestHeader;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.bind.annotation.SessionAttribute;
 import org.springframework.web.reactive.function.client.WebClient;
+import org.springframework.web.server.ServerWebExchange;
+import org.springframework.web.server.WebSession;
 import reactor.core.publisher.Flux;
 import reactor.core.publisher.Mono;
 import reactor.core.scheduler.Schedulers;
 import reactor.util.function.Tuple2;
+import reactor.util.retry.Retry;
 
 /** A stock gateway in front of WebFlux services, which it finds through its load balancer. */
 @Timeout(120)
@@ -78,6 +91,7 @@ class WebFluxTest {
         job: []
         "route:gateway /profiles/**": []
         "route:gateway /ads/**": []
+        "route:gateway /join#faith": [religion]
         "route:gateway /ads/**#faith": [religion]
       """;
 
@@ -90,6 +104,7 @@ class WebFluxTest {
   private static final CountDownLatch cancelled = new CountDownLatch(1);
   private static final CountDownLatch fetching = new CountDownLatch(1);
   private static final CountDownLatch waiting = new CountDownLatch(1);
+  private static final Duration FOREVER = Duration.ofDays(1);
   private static URI gateway;
   private static URI profiles;
 
@@ -162,6 +177,57 @@ class WebFluxTest {
     @PostMapping("/echo")
     Mono<String> echo(@RequestBody Mono<String> body) {
       return body;
+    }
+
+    @GetMapping("/session/begin")
+    String begin(WebSession session) {
+      session.getAttributes().put("theme", "dark");
+      return session.getId();
+    }
+
+    @GetMapping("/session/store")
+    String store(WebSession session) {
+      session.getAttributes().put("faith", readFaith());
+      return "stored";
+    }
+
+    @GetMapping("/session/get/{name}")
+    String attribute(WebSession session, @PathVariable("name") String name) {
+      return session.getAttribute(name);
+    }
+
+    @GetMapping("/session/bound")
+    String bound(@SessionAttribute("faith") String faith) {
+      return faith;
+    }
+
+    @GetMapping("/session/all")
+    Map<String, Object> all(WebSession session) {
+      return session.getAttributes();
+    }
+
+    @GetMapping("/moved")
+    ResponseEntity<Void> moved() {
+      return ResponseEntity.status(302).header("Location", "/faith").build();
+    }
+
+    @GetMapping("/headers")
+    String headers(@RequestHeader HttpHeaders headers) {
+      return headers.get("X-Key") + " " + headers.get("X-Both");
+    }
+
+    @GetMapping("/packed")
+    ResponseEntity<byte[]> packed() throws IOException {
+      var bytes = new ByteArrayOutputStream();
+      try (var out = new GZIPOutputStream(bytes)) {
+        out.write("unpacked".getBytes(UTF_8));
+      }
+      return ResponseEntity.ok().header("Content-Encoding", "gzip").body(bytes.toByteArray());
+    }
+
+    @GetMapping(path = "/stalled", produces = "text/event-stream")
+    Flux<String> stalled() {
+      return Flux.just("begun").concatWith(Flux.never());
     }
 
     @PostMapping("/flaky")
@@ -269,6 +335,56 @@ class WebFluxTest {
           .bodyToMono(String.class);
     }
 
+    private final Mono<String> kept =
+        Mono.defer(this::pastBoot).cache(value -> FOREVER, failure -> Duration.ZERO, () -> FOREVER);
+
+    @GetMapping("/netty/kept")
+    Mono<String> kept() {
+      return kept;
+    }
+
+    /** Calls with the setting of Reactor Netty's that the path tries. */
+    @GetMapping("/set/{path}")
+    Mono<String> withSettings(@PathVariable("path") String path) {
+      var usual = reactor.netty.http.client.HttpClient.create();
+      var netty =
+          switch (path) {
+            case "moved" -> usual.followRedirect(true);
+            case "headers" -> usual.headers(all -> all.add("X-Key", "7").add("X-Both", "client"));
+            case "packed" -> usual.compress(true);
+            case "stalled" -> usual.responseTimeout(Duration.ofSeconds(2));
+            default -> usual.doOnRequest((request, connection) -> request.header("X-Key", "7"));
+          };
+      return WebClient.builder()
+          .clientConnector(new ReactorClientHttpConnector(netty))
+          .build()
+          .get()
+          .uri(profiles + "/" + path)
+          .header("X-Both", "request")
+          .retrieve()
+          .bodyToMono(String.class)
+          .onErrorResume(failure -> Mono.just(Throwables.getRootCause(failure).toString()))
+          .timeout(Duration.ofSeconds(30), Mono.just("no end"));
+    }
+
+    @PostMapping("/join")
+    Mono<String> join(@RequestBody(required = false) String form) {
+      return toAds(form == null ? "no form" : form);
+    }
+
+    @GetMapping("/fallback")
+    String fallback(ServerWebExchange exchange) {
+      return "failed: " + exchange.getAttributes().get(CIRCUITBREAKER_EXECUTION_EXCEPTION_ATTR);
+    }
+
+    @GetMapping("/netty/retried")
+    Mono<String> retried() {
+      var failed = new AtomicBoolean();
+      return pastBoot()
+          .flatMap(got -> failed.getAndSet(true) ? Mono.just(got) : Mono.error(new IOException()))
+          .retryWhen(Retry.fixedDelay(1, Duration.ofMillis(5)));
+    }
+
     @GetMapping("/netty/faith")
     Mono<String> pastBoot() {
       return WebClient.create().get().uri(profiles + "/faith").retrieve().bodyToMono(String.class);
@@ -294,6 +410,15 @@ class WebFluxTest {
             routes + "[0].filters[0]=StripPrefix=1",
             routes + "[0].filters[1].name=Retry",
             routes + "[0].filters[1].args.methods=POST",
+            routes + "[2].uri=forward:/join",
+            routes + "[2].predicates[0]=Path=/register",
+            routes + "[3].uri=lb://profiles",
+            routes + "[3].predicates[0]=Path=/broken/**",
+            routes + "[3].filters[0]=StripPrefix=1",
+            routes + "[3].filters[1].name=CircuitBreaker",
+            routes + "[3].filters[1].args.statusCodes=500",
+            routes + "[3].filters[1].args.fallbackUri=forward:/fallback",
+            "resilience4j.timelimiter.configs.default.timeout-duration=60s",
             routes + "[1].uri=lb://ads",
             routes + "[1].predicates[0]=Path=/ads/**",
             routes + "[1].filters[0]=StripPrefix=1");
@@ -326,7 +451,15 @@ class WebFluxTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/profiles/faith", "/profiles/timer", "/netty/faith"})
+  @ValueSource(
+      strings = {
+        "/profiles/faith",
+        "/profiles/timer",
+        "/netty/faith",
+        "/netty/kept",
+        "/netty/retried",
+        "/set/moved"
+      })
   void aReplyKeepsItsLabelAndPublicCallsGoOn(String path) throws Exception {
     assertThat(get("ranker", "/profiles/name")).isEqualTo("ann");
     assertThat(get("ranker", path)).contains("quaker");
@@ -335,10 +468,44 @@ class WebFluxTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/profiles/header", "/profiles/failure"})
+  @ValueSource(strings = {"/profiles/header", "/profiles/failure", "/broken/failure"})
   void headersAndErrorsAreCheckedToo(String path) throws Exception {
     assertThat(get("ranker", path)).doesNotContain("BlockedException");
     assertThat(get("ads", path)).contains("BlockedException");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get/faith", "bound", "all"})
+  void aSessionsAttributeKeepsItsOwnLabel(String path) throws Exception {
+    String session = get("ads", "/profiles/session/begin");
+    assertThat(call("ranker", inSession(session, "store"))).isEqualTo("stored");
+    assertThat(call("ads", inSession(session, path))).contains("BlockedException");
+    assertThat(call("ranker", inSession(session, path))).contains("quaker");
+    assertThat(call("ads", inSession(session, "get/theme"))).isEqualTo("dark");
+  }
+
+  private static HttpRequest inSession(String session, String path) {
+    return HttpRequest.newBuilder(gateway.resolve("/profiles/session/" + path))
+        .header("Cookie", "SESSION=" + session)
+        .build();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "headers, [7] [request]",
+    "packed, unpacked",
+    "stalled, ReadTimeoutException",
+    "name, doOnRequest would not be used"
+  })
+  void reactorNettysSettingsHoldOrAreRefused(String path, String expected) throws Exception {
+    assertThat(get("ads", "/set/" + path)).contains(expected);
+  }
+
+  @Test
+  void aForwardedRequestGainsTheSourcesOfItsNewPath() throws Exception {
+    assertThat(call("ranker", post("/register?name=ann", ""))).isEqualTo("no form");
+    assertThat(call("ranker", post("/register?faith=1", ""))).contains("BlockedException");
+    assertThat(call("ranker", post("/register", "{\"faith\": 1}"))).contains("BlockedException");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.http.MeshHttpClient;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodySubscriber;
@@ -15,10 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hc.client5.http.async.AsyncExecChain;
 import org.apache.hc.client5.http.async.AsyncExecRuntime;
-import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.core5.concurrent.Cancellable;
 import org.apache.hc.core5.http.EntityDetails;
 import org.apache.hc.core5.http.Header;
@@ -32,16 +34,23 @@ import org.jspecify.annotations.Nullable;
 /** Stands in for the pool and the I/O threads of Apache's asynchronous client, for one request. */
 final class ApacheAsyncBinding implements BodySubscriber<@Nullable Void>, Cancellable {
   private final MeshHttpClient guarded;
+  private final ApachePool pool;
   private final AsyncExecChain.Scope scope;
   private final AsyncClientExchangeHandler handler;
   private final CompletableFuture<@Nullable Void> read = new CompletableFuture<>();
   private final AtomicBoolean over = new AtomicBoolean();
   private volatile @Nullable Future<?> running;
   private volatile Flow.@Nullable Subscription subscription;
+  private final AtomicReference<@Nullable CompletableFuture<?>> alarm = new AtomicReference<>();
+  private volatile @Nullable Zone caller;
   private volatile boolean hasBody;
 
   private ApacheAsyncBinding(
-      MeshHttpClient guarded, AsyncExecChain.Scope scope, AsyncClientExchangeHandler handler) {
+      MeshHttpClient guarded,
+      ApachePool pool,
+      AsyncExecChain.Scope scope,
+      AsyncClientExchangeHandler handler) {
+    this.pool = pool;
     this.guarded = guarded;
     this.scope = scope;
     this.handler = handler;
@@ -50,7 +59,8 @@ final class ApacheAsyncBinding implements BodySubscriber<@Nullable Void>, Cancel
   /** The scope for the rest of a chain that is about to connect. */
   static Object inPlaceOf(Object connecting) {
     AsyncExecChain.Scope scope = (AsyncExecChain.Scope) connecting;
-    MeshHttpClient guarded = ApacheBinding.clientFor(scope.route);
+    ApachePool pool = ApachePool.of(scope.execRuntime, scope.route, scope.clientContext);
+    MeshHttpClient guarded = pool.guarded();
     if (guarded == null) {
       return scope;
     }
@@ -63,7 +73,7 @@ final class ApacheAsyncBinding implements BodySubscriber<@Nullable Void>, Cancel
                   case "isEndpointAcquired", "isEndpointConnected", "validateConnection" -> true;
                   case "execute" ->
                       new ApacheAsyncBinding(
-                              guarded, scope, (AsyncClientExchangeHandler) arguments[1])
+                              guarded, pool, scope, (AsyncClientExchangeHandler) arguments[1])
                           .start();
                   case "markConnectionReusable", "markConnectionNonReusable" -> null;
                   default -> LibraryHooks.AS_BEFORE;
@@ -88,20 +98,19 @@ final class ApacheAsyncBinding implements BodySubscriber<@Nullable Void>, Cancel
   }
 
   private void send(HttpRequest request, @Nullable EntityDetails entity) {
-    HttpClientContext context = scope.clientContext;
     Zone zone = guarded.boundary().zone();
-    var wire =
-        Messages.request(
-            ApacheBinding.uriOf(scope.route, request), ApacheBinding.readMillis(context));
+    caller = zone;
+    var wire = Messages.request(ApacheBinding.uriOf(scope.route, request), 0);
     for (Header header : request.getHeaders()) {
       Messages.addHeader(wire, header.getName(), header.getValue());
     }
     BodyPublisher body =
         entity == null || entity.getContentLength() == 0
             ? BodyPublishers.noBody()
-            : new ApacheEntity(handler, entity.getContentLength());
+            : new ApacheEntity(handler, entity.getContentLength(), this::awaitHead);
+    awaitHead();
     var response =
-        Messages.connectingWithin(guarded, ApacheBinding.connectMillis(context))
+        Messages.connectingWithin(guarded, pool.connectMillis())
             .sendAsync(
                 wire.method(request.getMethod(), body).build(),
                 head -> {
@@ -116,6 +125,36 @@ final class ApacheAsyncBinding implements BodySubscriber<@Nullable Void>, Cancel
                 zone.wrap(() -> onError(failure)).run();
               }
             });
+  }
+
+  private void awaitHead() {
+    failAfter(pool.readMillis(ApachePool.USUAL_MILLIS));
+  }
+
+  /** Replaces the time that the peer has for its next step. Zero is no limit. */
+  private void failAfter(long millis) {
+    CompletableFuture<?> next = null;
+    if (millis > 0 && !over.get()) {
+      next = new CompletableFuture<>().orTimeout(millis, TimeUnit.MILLISECONDS);
+      Future<?> unused = next.whenComplete((none, failure) -> ring(failure));
+    }
+    CompletableFuture<?> last = alarm.getAndSet(next);
+    if (last != null) {
+      last.complete(null);
+    }
+  }
+
+  private void ring(@Nullable Throwable timeout) {
+    if (timeout != null) {
+      // The application's callbacks must not hold up the timer that the whole JVM shares.
+      Runnable fail = () -> onError(new SocketTimeoutException("Read timed out"));
+      Future<?> unused = CompletableFuture.runAsync(requireNonNull(caller).wrap(fail));
+    }
+  }
+
+  private void askForMore() {
+    failAfter(pool.readMillis(0));
+    requireNonNull(subscription).request(1);
   }
 
   private void receive(HttpRequest request, ResponseInfo head, Zone zone)
@@ -139,24 +178,26 @@ final class ApacheAsyncBinding implements BodySubscriber<@Nullable Void>, Cancel
     if (over.get()) {
       given.cancel();
     } else {
-      given.request(1);
+      askForMore();
     }
   }
 
   @Override
   public void onNext(List<ByteBuffer> pieces) {
+    failAfter(0);
     attempt(
         () -> {
           for (ByteBuffer piece : pieces) {
             // Its consumers may ask a buffer for its array.
             handler.consume(ByteBuffer.allocate(piece.remaining()).put(piece).flip());
           }
-          handler.updateCapacity(room -> requireNonNull(subscription).request(1));
+          handler.updateCapacity(room -> askForMore());
         });
   }
 
   @Override
   public void onComplete() {
+    failAfter(0);
     attempt(
         () -> {
           if (hasBody) {
@@ -189,6 +230,7 @@ final class ApacheAsyncBinding implements BodySubscriber<@Nullable Void>, Cancel
   }
 
   private void stop() {
+    failAfter(0);
     Flow.Subscription body = subscription;
     Future<?> response = running;
     if (body != null) {

@@ -17,16 +17,17 @@ import org.apache.hc.core5.http.HttpRequest;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.io.entity.BasicHttpEntity;
 import org.apache.hc.core5.http.message.BasicClassicHttpResponse;
-import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for the pool of Apache's classic client, below all its interceptors. */
 final class ApacheBinding {
   private final MeshHttpClient guarded;
+  private final ApachePool pool;
   private final ExecChain.Scope scope;
   private volatile @Nullable BlockingCall call;
 
-  private ApacheBinding(MeshHttpClient guarded, ExecChain.Scope scope) {
+  private ApacheBinding(MeshHttpClient guarded, ApachePool pool, ExecChain.Scope scope) {
+    this.pool = pool;
     this.guarded = guarded;
     this.scope = scope;
   }
@@ -34,43 +35,20 @@ final class ApacheBinding {
   /** The scope for the rest of a chain that is about to connect. */
   static Object inPlaceOf(Object connecting) {
     ExecChain.Scope scope = (ExecChain.Scope) connecting;
-    MeshHttpClient guarded = clientFor(scope.route);
+    ApachePool pool = ApachePool.of(scope.execRuntime, scope.route, scope.clientContext);
+    MeshHttpClient guarded = pool.guarded();
     return guarded == null
         ? scope
         : new ExecChain.Scope(
             scope.exchangeId,
             scope.route,
             scope.originalRequest,
-            new ApacheBinding(guarded, scope).runtime(),
+            new ApacheBinding(guarded, pool, scope).runtime(),
             scope.clientContext);
-  }
-
-  static @Nullable MeshHttpClient clientFor(HttpRoute route) {
-    return route.getProxyHost() != null
-        ? null
-        : StockClients.clientFor(URI.create(route.getTargetHost().toURI()));
   }
 
   static URI uriOf(HttpRoute route, HttpRequest request) {
     return URI.create(route.getTargetHost().toURI() + request.getPath());
-  }
-
-  static long millis(@Nullable Timeout limit) {
-    return limit == null ? 0 : limit.toMilliseconds();
-  }
-
-  @SuppressWarnings("deprecation") // The pool's own settings are out of reach.
-  static long connectMillis(HttpClientContext context) {
-    return context.getRequestConfig() == null
-        ? 0
-        : millis(context.getRequestConfig().getConnectTimeout());
-  }
-
-  /** With none of the request's, it is the three minutes that Apache gives a socket. */
-  static long readMillis(HttpClientContext context) {
-    Timeout own =
-        context.getRequestConfig() == null ? null : context.getRequestConfig().getResponseTimeout();
-    return millis(own != null ? own : Timeout.ofMinutes(3));
   }
 
   /** Whether the client has looked for cookies to send, and so will store those that come. */
@@ -108,9 +86,9 @@ final class ApacheBinding {
 
   private ClassicHttpResponse send(ClassicHttpRequest request) throws IOException {
     HttpClientContext context = scope.clientContext;
+    long idle = pool.readMillis(ApachePool.USUAL_MILLIS);
     var running =
-        new BlockingCall(
-            guarded, uriOf(scope.route, request), connectMillis(context), readMillis(context));
+        new BlockingCall(guarded, uriOf(scope.route, request), pool.connectMillis(), idle, idle);
     call = running;
     if (LibraryHooks.field(scope.execRuntime, "cancellableDependency")
         instanceof CancellableDependency original) {

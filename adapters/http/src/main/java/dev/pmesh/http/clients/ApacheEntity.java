@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ApacheEntity implements BodyPublisher, Flow.Subscription, DataStreamChannel {
   private final AsyncDataProducer producer;
   private final long length;
+  private final Runnable progress;
   private final AtomicBoolean taken = new AtomicBoolean();
   private final AtomicLong demand = new AtomicLong();
 
@@ -29,7 +30,8 @@ final class ApacheEntity implements BodyPublisher, Flow.Subscription, DataStream
   private volatile Flow.@Nullable Subscriber<? super ByteBuffer> subscriber;
   private volatile boolean over;
 
-  ApacheEntity(AsyncDataProducer producer, long length) {
+  ApacheEntity(AsyncDataProducer producer, long length, Runnable progress) {
+    this.progress = progress;
     this.producer = producer;
     this.length = length;
   }
@@ -84,6 +86,7 @@ final class ApacheEntity implements BodyPublisher, Flow.Subscription, DataStream
     int count = over || demand.get() == 0 ? 0 : bytes.remaining();
     if (count > 0) {
       demand.decrementAndGet();
+      progress.run();
       requireNonNull(subscriber).onNext(ByteBuffer.allocate(count).put(bytes).flip());
     }
     return count;

@@ -15,9 +15,13 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +59,27 @@ final class BlockingCall {
 
   private final MeshHttpClient client;
   private final HttpRequest.Builder request;
+  private final long connectMillis;
+  private final long writeMillis;
   private final long readMillis;
+  private volatile OptionalLong deadline = OptionalLong.empty();
   private volatile @Nullable Download download;
   private @Nullable Thread sender;
   private boolean cancelled;
 
-  BlockingCall(MeshHttpClient client, URI uri, long connectMillis, long readMillis) {
+  /** Each limit is for one wait, as a socket's is. Zero is none. */
+  BlockingCall(
+      MeshHttpClient client, URI uri, long connectMillis, long writeMillis, long readMillis) {
     this.client = Messages.connectingWithin(client, connectMillis);
-    this.request = Messages.request(uri, readMillis);
+    this.request = HttpRequest.newBuilder(uri);
+    this.connectMillis = connectMillis;
+    this.writeMillis = writeMillis;
     this.readMillis = readMillis;
+  }
+
+  /** Fails the reads of the response's body once that time has passed. Zero lifts the limit. */
+  void endWithin(long nanos) {
+    deadline = nanos > 0 ? OptionalLong.of(System.nanoTime() + nanos) : OptionalLong.empty();
   }
 
   void header(String name, String value) {
@@ -77,12 +93,15 @@ final class BlockingCall {
       Zone zone = client.boundary().zone();
       BodyHandler<InputStream> handler =
           head -> {
-            Download next = new Download(zone, readMillis);
+            Download next = new Download(zone, readMillis, () -> deadline);
             download = next;
             return next;
           };
       if (body != null && (length < 0 || length > MAX_BUFFERED)) {
         return new Answer(stream(method, body, length, handler), zone);
+      }
+      if (readMillis > 0) {
+        request.timeout(Duration.ofMillis(readMillis));
       }
       request.method(method, body == null ? BodyPublishers.noBody() : buffered(body));
       return new Answer(client.send(request.build(), handler), zone);
@@ -105,7 +124,7 @@ final class BlockingCall {
   private HttpResponse<InputStream> stream(
       String method, Body body, long length, BodyHandler<InputStream> handler)
       throws IOException, InterruptedException, ExecutionException {
-    Upload upload = new Upload(length);
+    Upload upload = new Upload(length, connectMillis, writeMillis);
     CompletableFuture<HttpResponse<InputStream>> response =
         client.sendAsync(request.method(method, upload).build(), handler);
     Future<?> unused = response.whenComplete((done, failure) -> upload.cancel());
@@ -120,9 +139,12 @@ final class BlockingCall {
           throw e;
         }
       }
-      HttpResponse<InputStream> answer = response.get();
+      HttpResponse<InputStream> answer =
+          readMillis > 0 ? response.get(readMillis, TimeUnit.MILLISECONDS) : response.get();
       answered = true;
       return answer;
+    } catch (TimeoutException e) {
+      throw new SocketTimeoutException("Read timed out");
     } finally {
       if (!answered) {
         response.cancel(true);

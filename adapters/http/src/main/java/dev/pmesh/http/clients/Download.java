@@ -11,17 +11,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A response's body as a stream. Unlike the JDK's, it has a socket's timeout for each read. */
 final class Download extends InputStream implements BodySubscriber<InputStream> {
   private final Readers readers;
   private final long timeoutNanos;
+  private final Supplier<OptionalLong> deadline;
   private final Queue<ByteBuffer> pieces = new ArrayDeque<>();
   private volatile Flow.@Nullable Subscription subscription;
   private @Nullable Throwable failure;
@@ -29,7 +32,9 @@ final class Download extends InputStream implements BodySubscriber<InputStream> 
   private boolean complete;
   private boolean closed;
 
-  Download(Zone zone, long timeoutMillis) {
+  /** The deadline is that of the whole call, by {@link System#nanoTime}. */
+  Download(Zone zone, long timeoutMillis, Supplier<OptionalLong> deadline) {
+    this.deadline = deadline;
     this.readers = new Readers(zone);
     this.timeoutNanos =
         timeoutMillis > 0 ? TimeUnit.MILLISECONDS.toNanos(timeoutMillis) : Long.MAX_VALUE;
@@ -102,17 +107,21 @@ final class Download extends InputStream implements BodySubscriber<InputStream> 
     long start = System.nanoTime();
     while (!closed && pieces.isEmpty()) {
       long left = timeoutNanos - (System.nanoTime() - start);
+      OptionalLong end = deadline.get();
+      long ofCall = end.isPresent() ? end.getAsLong() - System.nanoTime() : Long.MAX_VALUE;
       if (failure != null) {
         throw BlockingCall.asIo(failure);
       } else if (complete) {
         return -1;
+      } else if (ofCall <= 0) {
+        throw new InterruptedIOException("timeout");
       } else if (!asked) {
         asked = true;
         return 0;
       } else if (left <= 0) {
         throw new SocketTimeoutException("Read timed out");
       }
-      TimeUnit.NANOSECONDS.timedWait(this, left);
+      TimeUnit.NANOSECONDS.timedWait(this, Math.min(left, ofCall));
     }
     if (closed) {
       throw new IOException("the body is closed");

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.net.URL;
 import java.net.http.HttpClient.Redirect;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,16 +19,39 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.InflaterInputStream;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for Feign's default client. Its others are on a library with a binding of its own. */
 final class FeignBinding {
   private static final String ENCODING = "Content-Encoding";
 
+  /** A subclass that opens the connection may give it a proxy, or any other setting. */
+  private static final ClassValue<Boolean> CONNECTS_ITSELF =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> client) {
+          try {
+            String opener =
+                client.getMethod("getConnection", URL.class).getDeclaringClass().getName();
+            return !opener.equals("feign.Client$Default") && !opener.equals("feign.DefaultClient");
+          } catch (NoSuchMethodException unknown) {
+            return true;
+          }
+        }
+      };
+
   private FeignBinding() {}
 
+  /** Its connections take the settings that the application has given to all of their kind. */
+  private static boolean hasUsualTls() {
+    return UsualTls.is(HttpsURLConnection.getDefaultSSLSocketFactory())
+        && HttpsURLConnection.getDefaultHostnameVerifier().getClass().getClassLoader() == null;
+  }
+
   /** The response, or null if Feign is to connect by itself. */
-  static @Nullable Object respond(Object given, Object settings) throws IOException {
+  static @Nullable Object respond(Object client, boolean verifies, Object given, Object settings)
+      throws IOException {
     Request request = (Request) given;
     Request.Options options = (Request.Options) settings;
     URI uri;
@@ -36,8 +60,8 @@ final class FeignBinding {
     } catch (IllegalArgumentException onlyAUrl) {
       return null;
     }
-    MeshHttpClient guarded = StockClients.clientFor(uri);
-    if (guarded == null) {
+    MeshHttpClient guarded = StockClients.clientFor(uri, () -> verifies || !hasUsualTls());
+    if (guarded == null || CONNECTS_ITSELF.get(client.getClass())) {
       return null;
     }
     var call =
@@ -45,6 +69,7 @@ final class FeignBinding {
             options.isFollowRedirects() ? guarded.withRedirects(Redirect.NORMAL) : guarded,
             uri,
             options.connectTimeoutMillis(),
+            options.readTimeoutMillis(),
             options.readTimeoutMillis());
     request.headers().forEach((name, values) -> values.forEach(value -> call.header(name, value)));
     byte[] body = encoded(request);

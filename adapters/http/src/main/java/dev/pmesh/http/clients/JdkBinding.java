@@ -14,8 +14,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +36,7 @@ public final class JdkBinding implements Weaving {
   private static @Nullable HttpClient inPlaceOf(HttpClient own, Object inner, HttpRequest request) {
     MeshHttpClient guarded =
         StockClients.anyOpen() && !ClientSockets.isGuarded(inner)
-            ? StockClients.clientFor(request.uri())
+            ? StockClients.clientFor(request.uri(), () -> choosesCiphers(own))
             : null;
     if (guarded == null || hasItsOwnWay(own)) {
       return null;
@@ -57,6 +61,23 @@ public final class JdkBinding implements Weaving {
     } catch (NoSuchAlgorithmException noDefault) {
       return true;
     }
+  }
+
+  private static boolean choosesCiphers(HttpClient own) {
+    SSLParameters chosen = own.sslParameters();
+    SSLParameters enabled = own.sslContext().getDefaultSSLParameters();
+    // JDK 17 offers the ciphers that its context supports, and later ones those that it enables.
+    boolean usualCiphers =
+        Stream.of(own.sslContext().getSupportedSSLParameters(), enabled)
+            .anyMatch(usual -> Arrays.equals(chosen.getCipherSuites(), usual.getCipherSuites()));
+    return !usualCiphers || !modernProtocols(chosen).containsAll(modernProtocols(enabled));
+  }
+
+  private static List<String> modernProtocols(SSLParameters of) {
+    return Stream.ofNullable(of.getProtocols())
+        .flatMap(Arrays::stream)
+        .filter(name -> name.equals("TLSv1.2") || name.equals("TLSv1.3"))
+        .toList();
   }
 
   static final class Send {

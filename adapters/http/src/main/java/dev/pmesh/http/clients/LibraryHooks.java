@@ -15,6 +15,7 @@ import dev.pmesh.weaver.runtime.Weaving;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import net.bytebuddy.asm.Advice;
@@ -32,6 +33,21 @@ public final class LibraryHooks implements Weaving {
 
   /** The zone that has enqueued each of OkHttp's calls. */
   private static final Map<Object, Zone> ENQUEUED = new MapMaker().weakKeys().makeMap();
+
+  /** The fields of a class and its superclasses, which are opened only when they are read. */
+  private static final ClassValue<Map<String, Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> type) {
+          Map<String, Field> byName = new HashMap<>();
+          for (Class<?> each = type; each != null; each = each.getSuperclass()) {
+            for (Field field : each.getDeclaredFields()) {
+              byName.putIfAbsent(field.getName(), field);
+            }
+          }
+          return byName;
+        }
+      };
 
   /** A copy in another class loader is left to the guard on sockets. */
   private static final ClassValue<Boolean> VISIBLE =
@@ -53,10 +69,12 @@ public final class LibraryHooks implements Weaving {
       weaver.advise(call, named("cancel"), OkCancel.class);
       weaver.advise(call + "$AsyncCall", isConstructor(), OkEnqueue.class);
     }
+    weaver.adviseIfPresent(OKHTTP + "RealCall", named("timeoutEarlyExit"), OkUnlimited.class);
     weaver.advise(OKHTTP + "RealCall$AsyncCall", named("run"), OkRun.class);
     weaver.advise("okhttp3.RealCall$AsyncCall", namedOneOf("execute", "run"), OkRun.class);
     weaver.advise(APACHE + "classic.ConnectExec", named("execute"), ApacheConnect.class);
     weaver.advise(APACHE + "async.AsyncConnectExec", named("execute"), ApacheAsyncConnect.class);
+    weaver.open(UsualTls.PROVIDER);
     for (String client : List.of("feign.Client$Default", "feign.DefaultClient")) {
       weaver.adviseIfPresent(client, named("execute"), FeignExecute.class);
     }
@@ -68,16 +86,28 @@ public final class LibraryHooks implements Weaving {
 
   /** A private field that each supported version of a library has. */
   static @Nullable Object field(Object holder, String name) {
-    try {
-      Field field = holder.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(holder);
-    } catch (ReflectiveOperationException e) {
+    if (!FIELDS.get(holder.getClass()).containsKey(name)) {
       throw new LinkageError(
           "this version of %s cannot be guarded: use one that docs/http.md lists"
-              .formatted(holder.getClass().getName()),
-          e);
+              .formatted(holder.getClass().getName()));
     }
+    return fieldIfAny(holder, name);
+  }
+
+  /** The first of these private fields that the object has, or null if it has none. */
+  static @Nullable Object fieldIfAny(@Nullable Object holder, String... names) {
+    for (String name : names) {
+      Field field = holder == null ? null : FIELDS.get(holder.getClass()).get(name);
+      if (field != null) {
+        try {
+          field.setAccessible(true);
+          return field.get(holder);
+        } catch (IllegalAccessException e) {
+          throw new LinkageError(field + " cannot be read", e);
+        }
+      }
+    }
+    return null;
   }
 
   /** What a binding answers in place of a library's object. */
@@ -120,6 +150,16 @@ public final class LibraryHooks implements Weaving {
     static void exit(@Advice.This Object call) {
       if (binds(call)) {
         OkHttpBinding.cancel(call);
+      }
+    }
+  }
+
+  /** A stream of events lifts its call's timeout once it has begun. */
+  static final class OkUnlimited {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object call) {
+      if (binds(call)) {
+        OkHttpBinding.liftTimeout(call);
       }
     }
   }
@@ -167,12 +207,13 @@ public final class LibraryHooks implements Weaving {
     @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
     static @Nullable Object enter(
         @Advice.FieldValue("sslContextFactory") @Nullable Object ownTls,
+        @Advice.FieldValue("hostnameVerifier") @Nullable Object verifier,
         @Advice.This Object client,
         @Advice.Argument(0) Object request,
         @Advice.Argument(1) Object options)
         throws IOException {
-      return binds(request) && ownTls == null && !client.getClass().getName().endsWith("Proxied")
-          ? FeignBinding.respond(request, options)
+      return binds(request) && ownTls == null
+          ? FeignBinding.respond(client, verifier != null, request, options)
           : null;
     }
 

@@ -5,11 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.MapMaker;
 import dev.pmesh.http.MeshHttpClient;
 import java.io.IOException;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLSession;
 import okhttp3.CertificatePinner;
+import okhttp3.ConnectionSpec;
 import okhttp3.CookieJar;
+import okhttp3.Handshake;
 import okhttp3.Headers;
 import okhttp3.Interceptor;
 import okhttp3.MediaType;
@@ -41,15 +46,29 @@ final class OkHttpBinding {
   static @Nullable Object respond(Object connecting) throws IOException {
     Interceptor.Chain chain = (Interceptor.Chain) connecting;
     Request request = chain.request();
-    MeshHttpClient guarded = StockClients.clientFor(request.url().uri());
-    if (guarded == null || request.header("Upgrade") != null) {
+    URI uri = request.url().uri();
+    if (StockClients.clientFor(uri) == null || request.header("Upgrade") != null) {
       return null;
     }
     OkHttpClient own = (OkHttpClient) requireNonNull(LibraryHooks.field(chain.call(), "client"));
-    if (own.proxy() != null || pins(own.certificatePinner())) {
+    MeshHttpClient guarded = StockClients.clientFor(uri, () -> hasOwnTls(own));
+    if (guarded == null || hasOwnProxy(own, uri) || pins(own.certificatePinner())) {
       return null;
     }
     return new OkHttpBinding(chain, own, guarded).proceed(request, own.networkInterceptors());
+  }
+
+  private static boolean hasOwnProxy(OkHttpClient own, URI uri) {
+    ProxySelector selector = own.proxySelector();
+    return own.proxy() != null
+        || (!selector.equals(ProxySelector.getDefault())
+            && selector.select(uri).stream().anyMatch(proxy -> proxy.type() != Proxy.Type.DIRECT));
+  }
+
+  private static boolean hasOwnTls(OkHttpClient own) {
+    return !own.connectionSpecs().contains(ConnectionSpec.MODERN_TLS)
+        || !own.hostnameVerifier().getClass().getName().startsWith("okhttp3.")
+        || !UsualTls.is(own.sslSocketFactory());
   }
 
   private static boolean pins(CertificatePinner pinner) {
@@ -61,6 +80,13 @@ final class OkHttpBinding {
     BlockingCall running = RUNNING.remove(call);
     if (running != null) {
       running.cancel();
+    }
+  }
+
+  static void liftTimeout(Object call) {
+    BlockingCall running = RUNNING.get(call);
+    if (running != null) {
+      running.endWithin(0);
     }
   }
 
@@ -85,7 +111,12 @@ final class OkHttpBinding {
   private Response send(Request request) throws IOException {
     URI uri = request.url().uri();
     var call =
-        new BlockingCall(guarded, uri, chain.connectTimeoutMillis(), chain.readTimeoutMillis());
+        new BlockingCall(
+            guarded,
+            uri,
+            chain.connectTimeoutMillis(),
+            chain.writeTimeoutMillis(),
+            chain.readTimeoutMillis());
     RUNNING.put(chain.call(), call);
     if (chain.call().isCanceled()) {
       call.cancel();
@@ -95,6 +126,8 @@ final class OkHttpBinding {
       call.header(sent.name(i), sent.value(i));
     }
     long start = System.currentTimeMillis();
+    // OkHttp stops its own clock with the headers, as it sees no connection that is still in use.
+    call.endWithin(chain.call().timeout().timeoutNanos());
     RequestBody body = request.body();
     BlockingCall.Answer answer =
         body == null
@@ -110,7 +143,9 @@ final class OkHttpBinding {
     var received = new Headers.Builder();
     answer.copyHeaders(keepsCookies(own.cookieJar()), received::addUnsafeNonAscii);
     String type = received.get("Content-Type");
+    SSLSession tls = request.isHttps() ? answer.response().sslSession().orElse(null) : null;
     return new Response.Builder()
+        .handshake(tls == null ? null : Handshake.get(tls))
         .request(request)
         .protocol(Protocol.HTTP_1_1)
         .code(answer.status())

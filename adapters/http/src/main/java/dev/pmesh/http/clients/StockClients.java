@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpClient.Redirect;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,21 @@ public final class StockClients implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /**
+   * As {@link #clientFor(URI)}. A client with TLS settings of its own keeps its connections to a
+   * plain peer, since those may pin a certificate or show one.
+   */
+  public static @Nullable MeshHttpClient clientFor(URI uri, BooleanSupplier hasOwnTls) {
+    MeshHttpClient client = clientFor(uri);
+    Link peer = client == null ? null : client.peerAt(uri);
+    boolean keepsOwn =
+        peer != null
+            && peer.plain()
+            && "https".equalsIgnoreCase(uri.getScheme())
+            && hasOwnTls.getAsBoolean();
+    return keepsOwn ? null : client;
   }
 
   @Override

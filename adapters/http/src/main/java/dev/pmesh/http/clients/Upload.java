@@ -4,11 +4,13 @@ import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,17 @@ final class Upload implements BodyPublisher, Flow.Subscription {
   private static final int MAX_PIECE = 64 * 1024;
 
   private final long length;
+  private final long connectMillis;
+  private final long writeMillis;
   private Flow.@Nullable Subscriber<? super ByteBuffer> subscriber;
   private boolean taken;
   private long demand;
   private boolean cancelled;
 
-  Upload(long length) {
+  /** With a write limit of zero, it waits for ever. */
+  Upload(long length, long connectMillis, long writeMillis) {
+    this.connectMillis = connectMillis;
+    this.writeMillis = writeMillis;
     this.length = length;
   }
 
@@ -74,13 +81,19 @@ final class Upload implements BodyPublisher, Flow.Subscription {
   }
 
   private synchronized Flow.Subscriber<? super ByteBuffer> await(int pieces) throws IOException {
+    long start = System.nanoTime();
+    long limit = writeMillis + (subscriber == null ? connectMillis : 0);
     while (!cancelled) {
       if (subscriber != null && demand >= pieces) {
         demand -= pieces;
         return subscriber;
       }
+      long left = limit - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
+      if (writeMillis > 0 && left <= 0) {
+        throw new SocketTimeoutException("Write timed out");
+      }
       try {
-        wait();
+        wait(writeMillis > 0 ? left : 0);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("the call was cancelled");

@@ -41,6 +41,7 @@ import org.springframework.http.HttpMethod;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.HttpStatusCode;
 import org.springframework.http.server.reactive.ServerHttpRequest;
+import org.springframework.util.StringUtils;
 import org.springframework.web.server.ResponseStatusException;
 import org.springframework.web.server.ServerWebExchange;
 import reactor.adapter.JdkFlowAdapter;
@@ -80,7 +81,7 @@ final class GatewayRouting implements GlobalFilter, Ordered {
         "http".equalsIgnoreCase(uri.getScheme()) || "https".equalsIgnoreCase(uri.getScheme());
     MeshHttpClient client =
         isHttp && !ServerWebExchangeUtils.isAlreadyRouted(exchange)
-            ? StockClients.clientFor(uri)
+            ? StockClients.clientFor(uri, this::hasOwnTls)
             : null;
     if (client == null || properties.getProxy().getHost() != null) {
       return netty.filter(exchange, chain);
@@ -98,6 +99,14 @@ final class GatewayRouting implements GlobalFilter, Ordered {
         .doOnNext(response -> receive(exchange, response, zone))
         .onErrorMap(HttpTimeoutException.class, GatewayRouting::timedOut)
         .then(chain.filter(exchange));
+  }
+
+  private boolean hasOwnTls() {
+    HttpClientProperties.Ssl tls = properties.getSsl();
+    return tls.isUseInsecureTrustManager()
+        || !tls.getTrustedX509Certificates().isEmpty()
+        || StringUtils.hasText(tls.getKeyStore())
+        || StringUtils.hasText(tls.getSslBundle());
   }
 
   private static ResponseStatusException timedOut(HttpTimeoutException cause) {

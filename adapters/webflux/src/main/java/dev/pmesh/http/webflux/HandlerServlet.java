@@ -39,7 +39,7 @@ final class HandlerServlet extends HttpServlet {
       response.setStatus(HttpServletResponse.SC_BAD_REQUEST);
       return;
     }
-    Serving serving = new Serving(request);
+    Serving serving = new Serving(request, uri);
     var in = new ReactiveRequest(uri, request, serving);
     var out = new ReactiveResponse(response, serving);
     ServerHttpResponse shown =

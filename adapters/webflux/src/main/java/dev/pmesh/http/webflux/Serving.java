@@ -9,6 +9,7 @@ import jakarta.servlet.AsyncListener;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.IOException;
+import java.net.URI;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class Serving implements AsyncListener {
   }
 
   private final Zone zone = Zone.current();
+  private final URI uri;
   private final AsyncContext async;
   private final Scheduler container = Schedulers.fromExecutor(this::execute);
   private final Disposable.Swap work = Disposables.swap();
@@ -42,20 +44,26 @@ final class Serving implements AsyncListener {
 
   private volatile @Nullable Throwable failure;
 
-  Serving(HttpServletRequest request) {
+  Serving(HttpServletRequest request, URI uri) {
+    this.uri = uri;
     request.setAttribute(Serving.class.getName(), this);
     async = request.startAsync();
     async.setTimeout(0);
     async.addListener(this);
   }
 
-  /** Null for a request that is served past the filter, as on a management port. */
+  /** Null for a request that is served past the filter. */
   static @Nullable Serving of(ServerWebExchange exchange) {
     return ServerHttpRequestDecorator.getNativeRequest(exchange.getRequest())
                 instanceof ServletRequest request
             && request.getAttribute(Serving.class.getName()) instanceof Serving serving
         ? serving
         : null;
+  }
+
+  /** As the caller sent it. */
+  URI uri() {
+    return uri;
   }
 
   /** Puts this thread in the request's zone, which gains what the thread holds. */

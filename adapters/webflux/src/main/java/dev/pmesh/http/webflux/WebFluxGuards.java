@@ -90,6 +90,11 @@ public final class WebFluxGuards {
         null);
   }
 
+  @Bean
+  ChangedPaths pmeshChangedPaths(MeshFilter filter) {
+    return new ChangedPaths(filter);
+  }
+
   /** A block or refusal reaches the caller as that, and not as Boot's page for a 500. */
   @Bean
   @Order(Ordered.HIGHEST_PRECEDENCE)
