@@ -6,4 +6,5 @@
 A batch that had failed or was still in flight, behind one that had ended, looks the same, and would have come again. **Which it was cannot be told,** since the group's committed offset was not recorded and the machines are gone.
 
 **What changed.** A run now reads each group's commits after its consumers have stopped. An unhandled record before the commit is lost, also beyond the last handled one, where it used to count as backlog. One at or after the commit is backlog.
+An independent tester (a model) wrote `BatchesInAnyOrderTest`, with 16 batches that end and fail in random order, a rebalance and a close. It finds no commit past an unfinished record, and fails when the rule for commits is broken. It has no fenced member, and no batch that outlasts a revocation's wait.
 The bug stays open until a fleet with lagging consumers has been judged so.
