@@ -85,3 +85,17 @@ This is one run of that command at 661ad760, with five turns and a warm-up of 75
 The guarded side made 12% fewer calls, so its CPU is understated. **The machine was not full.** A fifth of it was idle while calls waited 15 times as long for their handlers, so they queue at single event loops.
 
 [The next page](main-job-with-computing.md) has the cause, and the table since it was removed.
+
+## With consent, it collapses
+
+That command with `--consent` ran three times at each of two commits, in turn, on 32 quiet cores. Without consent, 05795a15 fails no request. The later commit adds independent testers' fixes, some of which hook more calls.
+
+| Runs 1; 2; 3 | 05795a15 | 10c0d7eb |
+| --- | --- | --- |
+| Guarded median wait (the baseline's is 16 to 18 ms) | Failed; failed; 649 ms | Failed each time |
+| Guarded calls, over the baseline's | 0.39; 0.37; 0.43 | 0.38; 0.35; 0.34 |
+| Idle cores in the guarded turns, % | 36; 36; 36 | 39; 40; 40 |
+| Compilers' share of its CPU, % | 10 | 10 to 11 |
+
+About half of the requests fail or more, with over a third of the machine idle, so something waits or a few loops are full. It is not traced. The later commit gets about a tenth less done, which may be the cost of those fixes, and was not measured without consent.
+Two suspects, from other measurements: the barriers on shared objects take up to 24 times as long under consent, and each of four editions a second is a new version to every SQL client.
