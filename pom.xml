@@ -31,7 +31,10 @@
     <module>tools/cli</module>
     <module>tools/cluster</module>
     <module>tools/pki</module>
-    <module>tools/stores</module>
+    <module>stores/common</module>
+    <module>stores/kafka</module>
+    <module>stores/postgres</module>
+    <module>traffic</module>
     <module>evidence/tidewell</module>
     <module>evidence/checker</module>
     <module>evidence/expected</module>
@@ -162,7 +165,22 @@
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>
-        <artifactId>pmesh-local</artifactId>
+        <artifactId>pmesh-stores-common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-stores-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-stores-postgres</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-traffic</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

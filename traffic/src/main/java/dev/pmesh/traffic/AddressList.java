@@ -1,4 +1,4 @@
-package dev.pmesh.grpc;
+package dev.pmesh.traffic;
 
 import com.google.auto.service.AutoService;
 import com.google.common.net.HostAndPort;
@@ -19,11 +19,15 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves a channel to the list of instances it was built with. Public only for gRPC's loader. */
+/** Resolves a channel to the list of instances it was built with. */
 @AutoService(NameResolverProvider.class)
 public final class AddressList extends NameResolverProvider {
-  static final String SCHEME = "pmesh-list";
-  static final NameResolver.Args.Key<List<HostAndPort>> INSTANCES =
+  private static final String SCHEME = "pmesh-list";
+
+  /** The target of a channel that has {@link #INSTANCES} as an argument of its resolver. */
+  public static final String TARGET = SCHEME + ":///instances";
+
+  public static final NameResolver.Args.Key<List<HostAndPort>> INSTANCES =
       NameResolver.Args.Key.create("pmesh-instances");
   static final NameResolver.Args.Key<Map<HostAndPort, Double>> SHARES =
       NameResolver.Args.Key.create("pmesh-shares");

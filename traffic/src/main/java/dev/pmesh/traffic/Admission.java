@@ -1,4 +1,4 @@
-package dev.pmesh.grpc;
+package dev.pmesh.traffic;
 
 import com.google.common.base.Preconditions;
 import io.grpc.CallOptions;

@@ -1,4 +1,4 @@
-package dev.pmesh.grpc;
+package dev.pmesh.traffic;
 
 import io.grpc.ConnectivityState;
 import io.grpc.LoadBalancer.CreateSubchannelArgs;

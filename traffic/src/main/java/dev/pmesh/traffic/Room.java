@@ -1,4 +1,4 @@
-package dev.pmesh.grpc;
+package dev.pmesh.traffic;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 

@@ -1,4 +1,4 @@
-package dev.pmesh.grpc;
+package dev.pmesh.traffic;
 
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
@@ -79,7 +79,8 @@ public final class Shares {
     return channel.setNameResolverArg(AddressList.SHARES, shares);
   }
 
-  double of(String address) {
+  /** The share of the calls that an instance gets. */
+  public double of(String address) {
     return byAddress.getOrDefault(address, 0.0);
   }
 

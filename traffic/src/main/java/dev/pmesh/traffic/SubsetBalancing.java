@@ -1,4 +1,4 @@
-package dev.pmesh.grpc;
+package dev.pmesh.traffic;
 
 import com.google.auto.service.AutoService;
 import io.grpc.ConnectivityState;
@@ -26,11 +26,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@link Turns} for a random few of a service's instances, so that connections grow with the fleet
  * and not with its square. Unlike gRPC's own subsetting, it swaps an instance that cannot be
- * reached for a spare. Public only for gRPC's loader.
+ * reached for a spare.
  */
 @AutoService(LoadBalancerProvider.class)
 public final class SubsetBalancing extends LoadBalancerProvider {
-  static final String NAME = "pmesh_subset";
+  /** For a channel's {@code defaultLoadBalancingPolicy}. */
+  public static final String NAME = "pmesh_subset";
+
+  /** The most instances that one channel connects to, unless it has {@link Shares}. */
+  public static final int MAX_CONNECTIONS = 8;
 
   /** A new connection starts without back-off, so swaps are paced in case the service is down. */
   private static final long SWAP_DELAY_MILLIS = 500;
@@ -64,7 +68,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
 
     private final Map<Subchannel, Instance> ready = new LinkedHashMap<>();
     private final Instance.Usual usual = new Instance.Usual();
-    private int width = Fleet.MAX_CONNECTIONS;
+    private int width = MAX_CONNECTIONS;
 
     /** The instances in use come first, then the spares. */
     private final Set<EquivalentAddressGroup> order = new LinkedHashSet<>();
@@ -94,7 +98,7 @@ public final class SubsetBalancing extends LoadBalancerProvider {
       order.retainAll(new HashSet<>(shuffled));
       order.addAll(shuffled);
       boolean chosen = order.stream().anyMatch(instance -> share(instance) != null);
-      width = chosen ? order.size() : Fleet.MAX_CONNECTIONS;
+      width = chosen ? order.size() : MAX_CONNECTIONS;
       return publish();
     }
 

@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Jvm;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

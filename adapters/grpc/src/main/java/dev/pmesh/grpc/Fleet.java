@@ -5,6 +5,9 @@ import com.google.common.net.HostAndPort;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.traffic.AddressList;
+import dev.pmesh.traffic.Shares;
+import dev.pmesh.traffic.SubsetBalancing;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
@@ -18,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Fleet {
   /** The most instances that one channel connects to, unless it has {@link Shares}. */
-  public static final int MAX_CONNECTIONS = 8;
+  public static final int MAX_CONNECTIONS = SubsetBalancing.MAX_CONNECTIONS;
 
   /**
    * How long a machine may leave packets unacknowledged before its connection is given up. An
@@ -50,7 +53,7 @@ public final class Fleet {
     for (HostAndPort instance : instances) {
       Preconditions.checkArgument(instance.hasPort(), "the address %s has no port", instance);
     }
-    return targetBuilder(credentials, service, AddressList.SCHEME + ":///instances")
+    return targetBuilder(credentials, service, AddressList.TARGET)
         .setNameResolverArg(AddressList.INSTANCES, instances);
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.grpc;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.adapter.Link;
 import dev.pmesh.protocol.tls.GrpcTls;
+import dev.pmesh.traffic.Admission;
 import io.grpc.Attributes;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerBuilder;

@@ -3,7 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.Child;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.stores.Child;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.HighWater;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.policy.Label;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.postgres.Binaries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package dev.pmesh.jdbc;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.keeper.Copy;
-import dev.pmesh.local.keeper.Shard;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.keeper.Copy;
+import dev.pmesh.stores.keeper.Shard;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

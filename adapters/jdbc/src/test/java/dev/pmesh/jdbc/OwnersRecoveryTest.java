@@ -3,8 +3,8 @@ package dev.pmesh.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.postgres.Binaries;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.postgres.Binaries;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;

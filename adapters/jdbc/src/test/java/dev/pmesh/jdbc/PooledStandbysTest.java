@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.internal.store.Queries;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

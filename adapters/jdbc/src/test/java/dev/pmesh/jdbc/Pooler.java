@@ -1,6 +1,6 @@
 package dev.pmesh.jdbc;
 
-import dev.pmesh.local.Ports;
+import dev.pmesh.stores.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.postgres.Binaries;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

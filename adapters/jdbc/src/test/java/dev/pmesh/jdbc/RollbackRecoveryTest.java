@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.local.postgres.Binaries;
+import dev.pmesh.stores.postgres.Binaries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;

@@ -1,15 +1,15 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.io.MoreFiles;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.keeper.Copy;
-import dev.pmesh.local.keeper.Shard;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.keeper.Copy;
+import dev.pmesh.stores.keeper.Shard;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -3,9 +3,9 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;

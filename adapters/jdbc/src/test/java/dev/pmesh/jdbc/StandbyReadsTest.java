@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

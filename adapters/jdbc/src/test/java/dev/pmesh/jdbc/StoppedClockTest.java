@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.local.ProcessTrees;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.ProcessTrees;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,10 +4,10 @@ import static dev.pmesh.kafka.SharedBroker.READ;
 import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Jvm;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Jvm;
 import dev.pmesh.testkit.TestMesh;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariPoolMXBean;
 import dev.pmesh.jdbc.Site.Answer;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

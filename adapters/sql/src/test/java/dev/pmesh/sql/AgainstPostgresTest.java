@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
-import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.sql.Oracle.Result;
 import dev.pmesh.sql.ddl.DdlCatalog;
+import dev.pmesh.stores.postgres.Binaries;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;

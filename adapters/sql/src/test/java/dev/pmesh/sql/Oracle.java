@@ -1,12 +1,12 @@
 package dev.pmesh.sql;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;

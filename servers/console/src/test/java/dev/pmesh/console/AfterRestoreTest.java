@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.control.ControlNode;
 import dev.pmesh.control.NodeConfig;
-import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.admin.AdminClient;
@@ -12,6 +11,7 @@ import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.stores.Ports;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -3,11 +3,11 @@ package dev.pmesh.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.KnownCells;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

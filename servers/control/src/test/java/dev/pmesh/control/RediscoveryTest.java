@@ -8,13 +8,13 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.CellRetirement;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Ports;
 import io.grpc.Deadline;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.internal.link.Revoked;
@@ -14,6 +12,8 @@ import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RevokeProgress;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.local.Child;
 import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

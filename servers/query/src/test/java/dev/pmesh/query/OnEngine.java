@@ -4,13 +4,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.pmesh.jdbc.Fixtures;
 import dev.pmesh.jdbc.Postgres;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.postgres.Binaries;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.postgres.Binaries;
+import dev.pmesh.stores.postgres.PostgresNode;
 import dev.pmesh.testkit.TestMesh;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,10 +2,10 @@ package dev.pmesh.query;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.Fixtures;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.postgres.PostgresNode;
 import dev.pmesh.testkit.contract.TransferContract;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.ObjectArrays;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.Ports;
+import dev.pmesh.stores.Ports;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

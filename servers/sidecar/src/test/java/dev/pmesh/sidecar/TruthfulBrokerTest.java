@@ -8,7 +8,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.pmesh.http.MeshHttpClient;
-import dev.pmesh.local.Ports;
+import dev.pmesh.stores.Ports;
 import java.io.DataInputStream;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -1,6 +1,5 @@
-package dev.pmesh.local;
+package dev.pmesh.stores;
 
-import dev.pmesh.local.kafka.commit.Pace;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,10 +9,13 @@ import java.util.stream.Collectors;
 
 /** Command lines for JVMs that run on this one's class path. */
 public final class Jvm {
+  /** A system property for measurements of brokers, which children inherit. */
+  public static final String BROKER_PACE = "pmesh.brokerPace";
+
   /** Below this many cores, dozens of optimizing compilers would starve the nodes they serve. */
   private static final int CORES_FOR_FULL_JIT = 5;
 
-  private static final List<String> INHERITED = List.of("logback.configurationFile", Pace.FIXED);
+  private static final List<String> INHERITED = List.of("logback.configurationFile", BROKER_PACE);
 
   private Jvm() {}
 

@@ -1,4 +1,4 @@
-package dev.pmesh.local;
+package dev.pmesh.stores;
 
 import java.nio.file.Path;
 import java.util.List;

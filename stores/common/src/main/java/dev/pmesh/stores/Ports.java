@@ -1,4 +1,4 @@
-package dev.pmesh.local;
+package dev.pmesh.stores;
 
 import java.io.IOException;
 import java.net.DatagramSocket;

@@ -1,4 +1,4 @@
-package dev.pmesh.local;
+package dev.pmesh.stores;
 
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.pmesh.local;
+package dev.pmesh.stores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -32,11 +32,12 @@ class ModuleGraphTest {
           policy   | ''
           checker  | ''
           agent    | ''
+          traffic  | ''
           protocol | policy
           enforcer | policy protocol
           weaver   | agent byte-buddy byte-buddy-agent enforcer policy protocol
           exits    | agent byte-buddy byte-buddy-agent enforcer policy protocol weaver
-          grpc     | agent byte-buddy byte-buddy-agent enforcer exits policy protocol weaver
+          grpc     | agent byte-buddy byte-buddy-agent enforcer exits policy protocol traffic weaver
           http     | agent byte-buddy byte-buddy-agent enforcer exits policy protocol weaver
           kafka    | agent byte-buddy byte-buddy-agent enforcer kafka-clients policy protocol weaver
           sql      | calcite-core
@@ -50,7 +51,7 @@ class ModuleGraphTest {
 
   private static Set<String> broughtInBy(String module) throws Exception {
     Path pom =
-        Stream.of("core", "adapters", "servers", "evidence")
+        Stream.of("core", "adapters", "servers", "evidence", ".")
             .map(group -> Path.of(System.getProperty("pmesh.root"), group, module, "pom.xml"))
             .filter(Files::exists)
             .findFirst()

@@ -1,12 +1,12 @@
 package dev.pmesh.cluster;
 
 import dev.pmesh.cluster.Place.Kind;
-import dev.pmesh.local.keeper.Copy;
-import dev.pmesh.local.keeper.Shard;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.keeper.Copy;
+import dev.pmesh.stores.keeper.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;

@@ -3,9 +3,9 @@ package dev.pmesh.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.ProcessTrees;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.ProcessTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.pmesh.cluster;
 
 import dev.pmesh.cluster.Place.Kind;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.util.List;
 import java.util.function.Function;
 

@@ -1,7 +1,7 @@
 package dev.pmesh.cluster;
 
 import dev.pmesh.cluster.Place.Kind;
-import dev.pmesh.local.Ports;
+import dev.pmesh.stores.Ports;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

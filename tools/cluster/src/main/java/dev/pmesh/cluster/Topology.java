@@ -1,10 +1,10 @@
 package dev.pmesh.cluster;
 
 import dev.pmesh.cluster.Place.Kind;
-import dev.pmesh.local.kafka.BrokerAddress;
-import dev.pmesh.local.kafka.KafkaCluster;
-import dev.pmesh.local.keeper.Copy;
-import dev.pmesh.local.keeper.Shard;
+import dev.pmesh.stores.kafka.BrokerAddress;
+import dev.pmesh.stores.kafka.KafkaCluster;
+import dev.pmesh.stores.keeper.Copy;
+import dev.pmesh.stores.keeper.Shard;
 import java.util.List;
 import java.util.Optional;
 

@@ -3,8 +3,8 @@ package dev.pmesh.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.kafka.KafkaCluster;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.kafka.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.pmesh.jdbc.worlds;
 import com.google.common.base.Throwables;
 import dev.pmesh.jdbc.Server;
 import dev.pmesh.jdbc.worlds.Answer.Kind;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.ZoneId;

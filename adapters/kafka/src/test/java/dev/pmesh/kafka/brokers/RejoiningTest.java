@@ -2,7 +2,7 @@ package dev.pmesh.kafka.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

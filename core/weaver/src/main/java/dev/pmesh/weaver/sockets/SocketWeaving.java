@@ -64,7 +64,7 @@ public final class SocketWeaving implements Weaving {
           "org.apache.tomcat.util.net." + endpoint, named("setSocketOptions"), TomcatAccept.class);
     }
     weaver.advise("dev.pmesh.protocol.internal.link.ClosedPorts", named("opens"), Knock.class);
-    weaver.advise("dev.pmesh.local.Ports", named("listening"), Knock.class);
+    weaver.advise("dev.pmesh.stores.Ports", named("listening"), Knock.class);
 
     weaver.advise("sun.net.httpserver.ServerImpl$Exchange", named("run"), Exchange.class);
     weaver.advise("sun.net.httpserver.ExchangeImpl", named("sendResponseHeaders"), Headers.class);

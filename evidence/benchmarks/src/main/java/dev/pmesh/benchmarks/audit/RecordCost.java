@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.pmesh.benchmarks.ThreadUse;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
-import dev.pmesh.local.Child;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,10 +6,10 @@ import static dev.pmesh.benchmarks.control.Figures.spread;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.pmesh.local.Child;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.benchmarks.ThreadUse;
 import dev.pmesh.control.NodeConfig;
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

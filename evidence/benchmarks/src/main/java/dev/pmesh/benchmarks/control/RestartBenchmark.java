@@ -5,7 +5,7 @@ import static dev.pmesh.benchmarks.control.Figures.print;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

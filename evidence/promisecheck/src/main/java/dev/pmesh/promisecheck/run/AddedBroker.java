@@ -3,12 +3,12 @@ package dev.pmesh.promisecheck.run;
 import static dev.pmesh.kafka.admin.Calls.await;
 
 import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.kafka.BrokerAddress;
-import dev.pmesh.local.kafka.KafkaCluster;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.kafka.BrokerAddress;
+import dev.pmesh.stores.kafka.KafkaCluster;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.pmesh.promisecheck.run;
 
 import com.google.common.net.HostAndPort;
-import dev.pmesh.local.Ports;
 import dev.pmesh.promisecheck.history.Event;
+import dev.pmesh.stores.Ports;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -1,15 +1,15 @@
 package dev.pmesh.promisecheck.run;
 
 import com.google.common.net.HostAndPort;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.keeper.Copy;
-import dev.pmesh.local.keeper.Shard;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Kind;
 import dev.pmesh.promisecheck.run.Timeline.Step;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.keeper.Copy;
+import dev.pmesh.stores.keeper.Shard;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

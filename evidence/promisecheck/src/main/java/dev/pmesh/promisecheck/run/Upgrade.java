@@ -4,10 +4,10 @@ import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Roles;
 import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.local.Jvm;
-import dev.pmesh.local.Launch;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Kind;
+import dev.pmesh.stores.Jvm;
+import dev.pmesh.stores.Launch;
 import java.io.File;
 import java.io.IOException;
 import java.sql.Connection;
@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 
 /** Starts a run's processes on an earlier build, and plays the operator who moves them to this. */
@@ -40,7 +41,21 @@ final class Upgrade {
       return launch;
     }
     later.put(name, launch);
-    return on(earlierJars(), launch);
+    return on(earlierJars(), hasOldStores() ? underOldNames(launch) : launch);
+  }
+
+  private boolean hasOldStores() {
+    String[] jars = Objects.requireNonNull(machine.options.upgradeFrom).toFile().list();
+    return jars != null && Stream.of(jars).anyMatch(jar -> jar.startsWith("pmesh-local-"));
+  }
+
+  /** In that jar, brokers and keepers have their main classes in another package. */
+  private static Launch underOldNames(Launch launch) {
+    List<String> command =
+        launch.command().stream()
+            .map(word -> word.replaceFirst("^dev\\.pmesh\\.stores\\.", "dev.pmesh.local."))
+            .toList();
+    return new Launch(launch.name(), command, launch.dir());
   }
 
   /** How it starts once it has moved. */

@@ -1,12 +1,12 @@
 package dev.pmesh.promisecheck.run;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Launch;
 import dev.pmesh.promisecheck.client.ServiceMain;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Kind;
 import dev.pmesh.promisecheck.history.Recorder;
 import dev.pmesh.promisecheck.run.Timeline.Step;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Launch;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

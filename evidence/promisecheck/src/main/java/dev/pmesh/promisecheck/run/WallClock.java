@@ -1,9 +1,9 @@
 package dev.pmesh.promisecheck.run;
 
-import dev.pmesh.local.Launch;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Kind;
 import dev.pmesh.promisecheck.run.Timeline.Step;
+import dev.pmesh.stores.Launch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

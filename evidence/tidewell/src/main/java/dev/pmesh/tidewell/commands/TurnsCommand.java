@@ -2,7 +2,7 @@ package dev.pmesh.tidewell.commands;
 
 import com.google.common.base.Preconditions;
 import dev.pmesh.cli.Subcommand;
-import dev.pmesh.local.kafka.commit.Pace;
+import dev.pmesh.stores.kafka.commit.Pace;
 import dev.pmesh.tidewell.plan.RunOptions;
 import dev.pmesh.tidewell.plan.Side;
 import dev.pmesh.tidewell.plan.Site;

@@ -2,7 +2,7 @@ package dev.pmesh.tidewell.fault;
 
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.Place;
-import dev.pmesh.local.keeper.Shard;
+import dev.pmesh.stores.keeper.Shard;
 import dev.pmesh.tidewell.plan.Layout;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.plan.Spot;

@@ -2,8 +2,8 @@ package dev.pmesh.tidewell.fault;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
 import dev.pmesh.tidewell.plan.Spot;
 import java.io.IOException;
 import java.nio.file.Files;

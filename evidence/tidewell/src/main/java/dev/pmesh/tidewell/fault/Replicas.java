@@ -2,9 +2,9 @@ package dev.pmesh.tidewell.fault;
 
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.Place;
-import dev.pmesh.local.keeper.Copy;
-import dev.pmesh.local.postgres.Binaries;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.keeper.Copy;
+import dev.pmesh.stores.postgres.Binaries;
+import dev.pmesh.stores.postgres.PostgresNode;
 import dev.pmesh.tidewell.plan.Spot;
 import java.io.IOException;
 import java.nio.file.Files;

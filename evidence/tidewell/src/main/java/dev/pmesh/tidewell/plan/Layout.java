@@ -3,7 +3,7 @@ package dev.pmesh.tidewell.plan;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Shape;
 import dev.pmesh.cluster.Topology;
-import dev.pmesh.local.Ports;
+import dev.pmesh.stores.Ports;
 import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Workload;

@@ -1,6 +1,6 @@
 package dev.pmesh.tidewell.run;
 
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.report.Measures;
 import dev.pmesh.tidewell.workload.Workload;

@@ -1,7 +1,7 @@
 package dev.pmesh.tidewell.run;
 
 import dev.pmesh.control.NodeJvm;
-import dev.pmesh.local.Launch;
+import dev.pmesh.stores.Launch;
 import java.util.ArrayList;
 import java.util.List;
 

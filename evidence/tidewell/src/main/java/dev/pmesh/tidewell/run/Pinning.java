@@ -5,7 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLong;
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.pmesh.tidewell.run;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import dev.pmesh.tidewell.report.Usage.Threads;
 import dev.pmesh.tidewell.workload.Workload;
 import java.io.IOException;

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.net.HostAndPort;
 import dev.pmesh.checker.Provenance;
-import dev.pmesh.grpc.Shares;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.plan.Loops;
 import dev.pmesh.tidewell.wire.Lines;
@@ -12,6 +11,7 @@ import dev.pmesh.tidewell.wire.Outcome;
 import dev.pmesh.tidewell.wire.Reply;
 import dev.pmesh.tidewell.wire.Rpc;
 import dev.pmesh.tidewell.workload.Step;
+import dev.pmesh.traffic.Shares;
 import io.grpc.ManagedChannel;
 import java.util.HashMap;
 import java.util.List;

@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pmesh.cli.Main;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Jvm;
-import dev.pmesh.local.ProcessTrees;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Jvm;
+import dev.pmesh.stores.ProcessTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package dev.pmesh.tidewell.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Launch;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Launch;
 import dev.pmesh.tidewell.plan.Spot;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,10 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.checker.Count;
 import dev.pmesh.checker.Findings;
-import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Ports;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pmesh.cluster.Shape;
-import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
+import dev.pmesh.stores.Ports;
 import dev.pmesh.tidewell.Workloads;
 import dev.pmesh.tidewell.plan.RunOptions;
 import dev.pmesh.tidewell.plan.Site;

@@ -8,7 +8,7 @@ import com.google.common.io.Resources;
 import dev.pmesh.checker.History;
 import dev.pmesh.checker.Judge;
 import dev.pmesh.checker.Provenance;
-import dev.pmesh.local.postgres.Binaries;
+import dev.pmesh.stores.postgres.Binaries;
 import dev.pmesh.tidewell.plan.RunFolder;
 import dev.pmesh.tidewell.plan.RunOptions;
 import dev.pmesh.tidewell.plan.Site;

@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.kafka.GuardedConsumer;
 import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.local.kafka.LocalKafka;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.kafka.LocalKafka;
 import dev.pmesh.testkit.TestMesh;
 import java.nio.file.Path;
 import java.time.Duration;

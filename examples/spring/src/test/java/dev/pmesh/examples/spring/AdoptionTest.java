@@ -7,13 +7,13 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.jdbc.Server;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Jvm;
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.kafka.StockKafka;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Jvm;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.kafka.StockKafka;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;

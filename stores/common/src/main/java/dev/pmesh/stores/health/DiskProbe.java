@@ -1,4 +1,4 @@
-package dev.pmesh.local.health;
+package dev.pmesh.stores.health;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;

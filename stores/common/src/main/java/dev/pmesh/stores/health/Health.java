@@ -1,7 +1,7 @@
-package dev.pmesh.local.health;
+package dev.pmesh.stores.health;
 
 import com.google.common.primitives.Ints;
-import dev.pmesh.local.health.LinkProbe.Outcome;
+import dev.pmesh.stores.health.LinkProbe.Outcome;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

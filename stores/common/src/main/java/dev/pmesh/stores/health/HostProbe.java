@@ -1,4 +1,4 @@
-package dev.pmesh.local.health;
+package dev.pmesh.stores.health;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.witness;
+package dev.pmesh.stores.witness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;

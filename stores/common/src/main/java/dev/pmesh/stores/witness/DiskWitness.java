@@ -1,4 +1,4 @@
-package dev.pmesh.local.witness;
+package dev.pmesh.stores.witness;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.protocol.internal.link.Channels;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.witness;
+package dev.pmesh.stores.witness;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.witness;
+package dev.pmesh.stores.witness;
 
 /** What the roots' count says of a disk. */
 public enum Verdict {

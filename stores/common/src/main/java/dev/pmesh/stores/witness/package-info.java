@@ -1,2 +1,2 @@
 /** Tells a store's disk that only lost power from one that went back in time. */
-package dev.pmesh.local.witness;
+package dev.pmesh.stores.witness;

@@ -1,9 +1,9 @@
-package dev.pmesh.local.health;
+package dev.pmesh.stores.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.health.LinkProbe.Outcome;
-import dev.pmesh.local.health.Strain.Counts;
+import dev.pmesh.stores.health.LinkProbe.Outcome;
+import dev.pmesh.stores.health.Strain.Counts;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;

@@ -1,8 +1,8 @@
-package dev.pmesh.local.health;
+package dev.pmesh.stores.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.health.LinkProbe.Outcome;
+import dev.pmesh.stores.health.LinkProbe.Outcome;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.health;
+package dev.pmesh.stores.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.pmesh.local.witness;
+package dev.pmesh.stores.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,6 +1,6 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import dev.pmesh.local.Ports;
+import dev.pmesh.stores.Ports;
 
 /**
  * Where one Kafka node listens.

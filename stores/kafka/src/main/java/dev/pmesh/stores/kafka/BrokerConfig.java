@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static java.util.stream.Collectors.joining;
 

@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -6,19 +6,19 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.pmesh.local.health.DiskProbe;
-import dev.pmesh.local.health.Health;
-import dev.pmesh.local.health.HostProbe;
-import dev.pmesh.local.health.LinkProbe;
-import dev.pmesh.local.health.Starvation;
-import dev.pmesh.local.kafka.StatusPort.Stage;
-import dev.pmesh.local.kafka.StatusPort.Status;
-import dev.pmesh.local.kafka.commit.GroupCommit;
-import dev.pmesh.local.witness.DiskWitness;
-import dev.pmesh.local.witness.Obedience;
-import dev.pmesh.local.witness.RootsOption;
-import dev.pmesh.local.witness.Verdict;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.stores.health.DiskProbe;
+import dev.pmesh.stores.health.Health;
+import dev.pmesh.stores.health.HostProbe;
+import dev.pmesh.stores.health.LinkProbe;
+import dev.pmesh.stores.health.Starvation;
+import dev.pmesh.stores.kafka.StatusPort.Stage;
+import dev.pmesh.stores.kafka.StatusPort.Status;
+import dev.pmesh.stores.kafka.commit.GroupCommit;
+import dev.pmesh.stores.witness.DiskWitness;
+import dev.pmesh.stores.witness.Obedience;
+import dev.pmesh.stores.witness.RootsOption;
+import dev.pmesh.stores.witness.Verdict;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import static dev.pmesh.local.kafka.KafkaClasses.hook;
+import static dev.pmesh.stores.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import java.io.IOException;

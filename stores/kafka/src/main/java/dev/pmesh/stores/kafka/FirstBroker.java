@@ -1,10 +1,10 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
-import dev.pmesh.local.kafka.StatusPort.Stage;
-import dev.pmesh.local.kafka.StatusPort.Status;
+import dev.pmesh.stores.kafka.StatusPort.Stage;
+import dev.pmesh.stores.kafka.StatusPort.Status;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;

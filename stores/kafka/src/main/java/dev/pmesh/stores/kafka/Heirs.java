@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.pmesh.local.witness.Farewell;
-import dev.pmesh.local.witness.Lives;
+import dev.pmesh.stores.witness.Farewell;
+import dev.pmesh.stores.witness.Lives;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import dev.pmesh.local.Jvm;
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Jvm;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.witness.RootsOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

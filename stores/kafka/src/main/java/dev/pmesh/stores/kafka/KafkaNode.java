@@ -1,6 +1,6 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import dev.pmesh.local.kafka.commit.GroupCommit;
+import dev.pmesh.stores.kafka.commit.GroupCommit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import kafka.server.BrokerServer;

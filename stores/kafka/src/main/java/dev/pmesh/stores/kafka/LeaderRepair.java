@@ -1,11 +1,11 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import dev.pmesh.local.kafka.StatusPort.Stage;
-import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.stores.kafka.StatusPort.Stage;
+import dev.pmesh.stores.kafka.StatusPort.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

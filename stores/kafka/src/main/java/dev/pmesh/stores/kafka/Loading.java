@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import static dev.pmesh.local.kafka.KafkaClasses.hook;
+import static dev.pmesh.stores.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
-import dev.pmesh.local.Syncs;
+import dev.pmesh.stores.Syncs;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;

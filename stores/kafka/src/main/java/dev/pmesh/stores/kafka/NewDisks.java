@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -9,9 +9,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import dev.pmesh.local.kafka.MetadataLog.Partition;
-import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.protocol.internal.link.Birthmark;
+import dev.pmesh.stores.kafka.MetadataLog.Partition;
+import dev.pmesh.stores.kafka.StatusPort.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.KafkaTls;

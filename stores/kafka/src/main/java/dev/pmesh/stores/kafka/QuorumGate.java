@@ -1,7 +1,7 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import dev.pmesh.local.kafka.StatusPort.Stage;
-import dev.pmesh.local.kafka.StatusPort.Status;
+import dev.pmesh.stores.kafka.StatusPort.Stage;
+import dev.pmesh.stores.kafka.StatusPort.Status;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.stream.Stream;

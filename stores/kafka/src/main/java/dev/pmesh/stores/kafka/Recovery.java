@@ -1,10 +1,10 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import static dev.pmesh.local.kafka.KafkaClasses.hook;
+import static dev.pmesh.stores.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
-import dev.pmesh.local.kafka.commit.GroupCommit;
+import dev.pmesh.stores.kafka.commit.GroupCommit;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

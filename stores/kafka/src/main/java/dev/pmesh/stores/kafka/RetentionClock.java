@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;

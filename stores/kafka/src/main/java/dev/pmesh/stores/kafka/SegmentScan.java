@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;

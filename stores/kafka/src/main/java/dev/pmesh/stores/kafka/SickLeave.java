@@ -1,7 +1,7 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import dev.pmesh.local.health.Health;
-import dev.pmesh.local.health.Starvation;
+import dev.pmesh.stores.health.Health;
+import dev.pmesh.stores.health.Starvation;
 import java.util.Arrays;
 import java.util.Optional;
 import org.apache.kafka.image.TopicsImage;

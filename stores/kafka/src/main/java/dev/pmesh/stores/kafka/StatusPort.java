@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableListMultimap;
@@ -8,13 +8,13 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Table;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import dev.pmesh.local.health.Health;
-import dev.pmesh.local.health.LinkProbe;
-import dev.pmesh.local.health.Starvation;
-import dev.pmesh.local.kafka.RetentionClock.Reading;
-import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.health.Health;
+import dev.pmesh.stores.health.LinkProbe;
+import dev.pmesh.stores.health.Starvation;
+import dev.pmesh.stores.kafka.RetentionClock.Reading;
+import dev.pmesh.stores.witness.Lives;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

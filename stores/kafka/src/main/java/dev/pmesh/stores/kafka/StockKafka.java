@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Jvm;
-import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Jvm;
+import dev.pmesh.stores.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.witness.Lives;
+import dev.pmesh.stores.witness.Lives;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,8 +1,8 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.kafka.commit.Replica;
+import dev.pmesh.stores.kafka.commit.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.kafka.MetadataLog.Partition;
+import dev.pmesh.stores.kafka.MetadataLog.Partition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
-import static dev.pmesh.local.kafka.Election.NOBODY;
-import static dev.pmesh.local.kafka.StatusPort.Stage.BEHIND;
-import static dev.pmesh.local.kafka.StatusPort.Stage.SERVING;
-import static dev.pmesh.local.kafka.StatusPort.Stage.VOTING;
-import static dev.pmesh.local.kafka.StatusPort.Stage.WAITING;
+import static dev.pmesh.stores.kafka.Election.NOBODY;
+import static dev.pmesh.stores.kafka.StatusPort.Stage.BEHIND;
+import static dev.pmesh.stores.kafka.StatusPort.Stage.SERVING;
+import static dev.pmesh.stores.kafka.StatusPort.Stage.VOTING;
+import static dev.pmesh.stores.kafka.StatusPort.Stage.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.kafka.StatusPort.Stage;
-import dev.pmesh.local.kafka.StatusPort.Status;
+import dev.pmesh.stores.kafka.StatusPort.Stage;
+import dev.pmesh.stores.kafka.StatusPort.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

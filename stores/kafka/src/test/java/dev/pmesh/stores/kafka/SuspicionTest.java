@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.stores.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,15 +1,15 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.keeper.Campaign.Call;
-import dev.pmesh.local.keeper.Campaign.Contested;
-import dev.pmesh.local.keeper.Campaign.Decided;
-import dev.pmesh.local.keeper.Campaign.Effect;
-import dev.pmesh.local.keeper.Campaign.TooFew;
-import dev.pmesh.local.keeper.Request.Kind;
-import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.witness.Farewell;
-import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.stores.keeper.Campaign.Call;
+import dev.pmesh.stores.keeper.Campaign.Contested;
+import dev.pmesh.stores.keeper.Campaign.Decided;
+import dev.pmesh.stores.keeper.Campaign.Effect;
+import dev.pmesh.stores.keeper.Campaign.TooFew;
+import dev.pmesh.stores.keeper.Request.Kind;
+import dev.pmesh.stores.keeper.Request.Reply;
+import dev.pmesh.stores.witness.Farewell;
+import dev.pmesh.stores.witness.Lives;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

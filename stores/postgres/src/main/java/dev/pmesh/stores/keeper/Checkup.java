@@ -1,8 +1,8 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.health.Health;
-import dev.pmesh.local.health.Starvation;
-import dev.pmesh.local.keeper.Request.Reply;
+import dev.pmesh.stores.health.Health;
+import dev.pmesh.stores.health.Starvation;
+import dev.pmesh.stores.keeper.Request.Reply;
 import java.io.IOException;
 import java.util.function.Supplier;
 

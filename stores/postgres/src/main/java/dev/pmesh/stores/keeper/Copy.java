@@ -1,4 +1,4 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

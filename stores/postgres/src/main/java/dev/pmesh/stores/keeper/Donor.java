@@ -1,7 +1,7 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.keeper.Request.Reign;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.keeper.Request.Reign;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

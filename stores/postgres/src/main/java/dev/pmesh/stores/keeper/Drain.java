@@ -1,4 +1,4 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.sql.SQLException;

@@ -1,10 +1,10 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pmesh.local.keeper.Request.Mandate;
-import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.witness.Verdict;
+import dev.pmesh.stores.keeper.Request.Mandate;
+import dev.pmesh.stores.keeper.Request.Reply;
+import dev.pmesh.stores.witness.Verdict;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

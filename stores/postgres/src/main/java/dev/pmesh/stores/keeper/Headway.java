@@ -1,6 +1,6 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells a standby that needs log which its primary no longer has from one that is cut off. */

@@ -1,7 +1,7 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.pmesh.local.witness.Verdict;
+import dev.pmesh.stores.witness.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**

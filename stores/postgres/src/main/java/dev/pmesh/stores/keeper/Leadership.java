@@ -1,10 +1,10 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.keeper.Request.Beat;
-import dev.pmesh.local.keeper.Request.Kind;
-import dev.pmesh.local.keeper.Request.Mandate;
-import dev.pmesh.local.keeper.Request.Reign;
-import dev.pmesh.local.keeper.Request.Reply;
+import dev.pmesh.stores.keeper.Request.Beat;
+import dev.pmesh.stores.keeper.Request.Kind;
+import dev.pmesh.stores.keeper.Request.Mandate;
+import dev.pmesh.stores.keeper.Request.Reign;
+import dev.pmesh.stores.keeper.Request.Reply;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 /**
  * How far back a primary's commits are known to be complete. Guards read them from the server's

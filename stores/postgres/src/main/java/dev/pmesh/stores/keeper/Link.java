@@ -1,11 +1,11 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.keeper.Request.Reply;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,10 +1,10 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import dev.pmesh.local.health.LinkProbe;
-import dev.pmesh.local.keeper.Link.Lines;
-import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.stores.health.LinkProbe;
+import dev.pmesh.stores.keeper.Link.Lines;
+import dev.pmesh.stores.keeper.Request.Reply;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,14 +1,14 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.keeper.Donor.Source;
-import dev.pmesh.local.keeper.History.Era;
-import dev.pmesh.local.keeper.Ledger.State;
-import dev.pmesh.local.keeper.Request.Mandate;
-import dev.pmesh.local.keeper.Request.Reign;
-import dev.pmesh.local.keeper.Server.Progress;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.internal.link.Birthmark;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.keeper.Donor.Source;
+import dev.pmesh.stores.keeper.History.Era;
+import dev.pmesh.stores.keeper.Ledger.State;
+import dev.pmesh.stores.keeper.Request.Mandate;
+import dev.pmesh.stores.keeper.Request.Reign;
+import dev.pmesh.stores.keeper.Server.Progress;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.witness.Lives;
+import dev.pmesh.stores.witness.Lives;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;

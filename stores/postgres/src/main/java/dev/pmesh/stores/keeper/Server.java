@@ -1,14 +1,14 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.ProcessTrees;
-import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.ProcessTrees;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -6,11 +6,11 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.pmesh.local.Jvm;
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.postgres.PostgresNode;
-import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.stores.Jvm;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.postgres.PostgresNode;
+import dev.pmesh.stores.witness.RootsOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 /**
  * When a primary's lack of cores is worth a failover. That stops its writes for a second or two,

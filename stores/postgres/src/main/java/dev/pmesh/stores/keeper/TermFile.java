@@ -1,4 +1,4 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;

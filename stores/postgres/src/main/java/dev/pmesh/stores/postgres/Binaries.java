@@ -1,4 +1,4 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import com.google.common.net.HostAndPort;
 import dev.pmesh.protocol.tls.Credentials;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -8,10 +8,10 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.Syncs;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.Syncs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,10 +1,10 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.pmesh.local.ProcessTrees;
-import dev.pmesh.local.Syncs;
+import dev.pmesh.stores.ProcessTrees;
+import dev.pmesh.stores.Syncs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

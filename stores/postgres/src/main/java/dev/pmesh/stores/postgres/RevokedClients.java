@@ -1,12 +1,12 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.local.Launch;
 import dev.pmesh.protocol.internal.link.KeptRevocations;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.SignedList;
+import dev.pmesh.stores.Launch;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.UncheckedIOException;

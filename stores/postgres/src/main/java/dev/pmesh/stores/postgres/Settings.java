@@ -1,4 +1,4 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.internal.link.Revoked;

@@ -1,16 +1,16 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Launch;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.postgres.PostgresNode;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,6 +1,6 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.Launch;
+import dev.pmesh.stores.Launch;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

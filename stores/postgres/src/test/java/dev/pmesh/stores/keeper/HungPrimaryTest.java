@@ -1,8 +1,8 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.ProcessTrees;
+import dev.pmesh.stores.ProcessTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;

@@ -1,9 +1,9 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.witness.Farewell;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.witness.Farewell;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,16 +1,16 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.keeper.History.Era;
-import dev.pmesh.local.keeper.Request.Beat;
-import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.witness.Farewell;
-import dev.pmesh.local.witness.Lives;
-import dev.pmesh.local.witness.Verdict;
+import dev.pmesh.stores.keeper.History.Era;
+import dev.pmesh.stores.keeper.Request.Beat;
+import dev.pmesh.stores.keeper.Request.Reply;
+import dev.pmesh.stores.witness.Farewell;
+import dev.pmesh.stores.witness.Lives;
+import dev.pmesh.stores.witness.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

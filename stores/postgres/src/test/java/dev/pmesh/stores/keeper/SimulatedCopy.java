@@ -1,9 +1,9 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.keeper.Request.Beat;
-import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.witness.Farewell;
-import dev.pmesh.local.witness.Lives;
+import dev.pmesh.stores.keeper.Request.Beat;
+import dev.pmesh.stores.keeper.Request.Reply;
+import dev.pmesh.stores.witness.Farewell;
+import dev.pmesh.stores.witness.Lives;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

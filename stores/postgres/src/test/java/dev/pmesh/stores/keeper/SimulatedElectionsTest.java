@@ -1,10 +1,10 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.keeper.SimulatedCopy.Disk;
-import dev.pmesh.local.keeper.SimulatedCopy.Entry;
+import dev.pmesh.stores.keeper.Request.Reply;
+import dev.pmesh.stores.keeper.SimulatedCopy.Disk;
+import dev.pmesh.stores.keeper.SimulatedCopy.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

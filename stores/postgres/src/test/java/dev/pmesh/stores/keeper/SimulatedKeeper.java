@@ -1,10 +1,10 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.keeper.Campaign.Call;
-import dev.pmesh.local.keeper.Request.Kind;
-import dev.pmesh.local.keeper.Request.Reign;
-import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.keeper.SimulatedCopy.Disk;
+import dev.pmesh.stores.keeper.Campaign.Call;
+import dev.pmesh.stores.keeper.Request.Kind;
+import dev.pmesh.stores.keeper.Request.Reign;
+import dev.pmesh.stores.keeper.Request.Reply;
+import dev.pmesh.stores.keeper.SimulatedCopy.Disk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

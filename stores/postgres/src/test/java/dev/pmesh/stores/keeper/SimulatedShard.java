@@ -1,9 +1,9 @@
-package dev.pmesh.local.keeper;
+package dev.pmesh.stores.keeper;
 
-import dev.pmesh.local.keeper.Request.Kind;
-import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.keeper.SimulatedCopy.Disk;
-import dev.pmesh.local.keeper.SimulatedCopy.Entry;
+import dev.pmesh.stores.keeper.Request.Kind;
+import dev.pmesh.stores.keeper.Request.Reply;
+import dev.pmesh.stores.keeper.SimulatedCopy.Disk;
+import dev.pmesh.stores.keeper.SimulatedCopy.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

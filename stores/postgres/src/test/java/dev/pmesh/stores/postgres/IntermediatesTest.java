@@ -1,15 +1,15 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.stores.Ports;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;

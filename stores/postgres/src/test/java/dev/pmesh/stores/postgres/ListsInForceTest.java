@@ -1,12 +1,10 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.internal.link.RevocationLists;
 import dev.pmesh.protocol.internal.link.Revoked;
@@ -14,6 +12,8 @@ import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Revocations;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

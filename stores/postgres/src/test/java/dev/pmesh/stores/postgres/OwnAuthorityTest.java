@@ -1,15 +1,15 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
 import io.grpc.util.CertificateUtils;
 import java.io.InputStream;
 import java.math.BigInteger;

@@ -1,4 +1,4 @@
-package dev.pmesh.local.postgres;
+package dev.pmesh.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -2,9 +2,9 @@ package dev.pmesh.cli.cluster;
 
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.kafka.BrokerAddress;
-import dev.pmesh.local.kafka.KafkaCluster;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.kafka.BrokerAddress;
+import dev.pmesh.stores.kafka.KafkaCluster;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Place.Kind;
 import dev.pmesh.enforcer.BlockedException;
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Place.Kind;
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.local.Child;
+import dev.pmesh.stores.Child;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

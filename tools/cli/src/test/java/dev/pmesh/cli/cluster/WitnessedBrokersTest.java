@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Place.Kind;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.kafka.KafkaCluster;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.kafka.KafkaCluster;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;

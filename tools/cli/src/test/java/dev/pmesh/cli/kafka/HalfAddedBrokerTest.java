@@ -3,11 +3,11 @@ package dev.pmesh.cli.kafka;
 import static dev.pmesh.kafka.admin.Calls.await;
 
 import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.local.kafka.LocalKafka;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.kafka.LocalKafka;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

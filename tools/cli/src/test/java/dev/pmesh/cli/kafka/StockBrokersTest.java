@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.cli.Pmesh;
 import dev.pmesh.cluster.ClusterFolder;
-import dev.pmesh.local.kafka.StockKafka;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.kafka.StockKafka;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

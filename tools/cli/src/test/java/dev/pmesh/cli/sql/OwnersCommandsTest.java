@@ -6,7 +6,7 @@ import com.google.common.net.UrlEscapers;
 import dev.pmesh.cli.Pmesh;
 import dev.pmesh.jdbc.Fixtures;
 import dev.pmesh.jdbc.Server;
-import dev.pmesh.local.postgres.Binaries;
+import dev.pmesh.stores.postgres.Binaries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
-import static dev.pmesh.local.kafka.KafkaClasses.hook;
+import static dev.pmesh.stores.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
-import dev.pmesh.local.kafka.KafkaClasses;
+import dev.pmesh.stores.kafka.KafkaClasses;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.List;

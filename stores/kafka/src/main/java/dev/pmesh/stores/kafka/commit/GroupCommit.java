@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
 import java.io.IOException;
 import java.nio.file.Path;

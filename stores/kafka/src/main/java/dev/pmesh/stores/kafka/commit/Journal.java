@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.pmesh.local.kafka.commit.Group.Segment;
+import dev.pmesh.stores.kafka.commit.Group.Segment;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

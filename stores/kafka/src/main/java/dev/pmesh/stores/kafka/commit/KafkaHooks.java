@@ -1,15 +1,15 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
 import static com.google.common.base.Preconditions.checkState;
-import static dev.pmesh.local.kafka.KafkaClasses.hook;
+import static dev.pmesh.stores.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
-import dev.pmesh.local.kafka.KafkaClasses;
-import dev.pmesh.local.kafka.Loading;
-import dev.pmesh.local.kafka.RetentionClock;
+import dev.pmesh.stores.kafka.KafkaClasses;
+import dev.pmesh.stores.kafka.Loading;
+import dev.pmesh.stores.kafka.RetentionClock;
 import java.io.IOException;
 import java.util.Map;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;

@@ -1,6 +1,6 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
-import dev.pmesh.local.kafka.commit.Group.Segment;
+import dev.pmesh.stores.kafka.commit.Group.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

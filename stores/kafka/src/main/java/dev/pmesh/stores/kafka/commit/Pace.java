@@ -1,7 +1,8 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
+import dev.pmesh.stores.Jvm;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ public final class Pace {
    * though one's clients are slower. That costs a quiet broker time, so it is only for such
    * measurements. See journal/emits.md.
    */
-  public static final String FIXED = "pmesh.brokerPace";
+  public static final String FIXED = Jvm.BROKER_PACE;
 
   private static final int BEAT_MILLIS = 4;
   private static final int WINDOW_MILLIS = 100;

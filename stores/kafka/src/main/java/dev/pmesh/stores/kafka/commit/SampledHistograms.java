@@ -1,10 +1,10 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
-import static dev.pmesh.local.kafka.KafkaClasses.hook;
+import static dev.pmesh.stores.kafka.KafkaClasses.hook;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
-import dev.pmesh.local.kafka.KafkaClasses;
+import dev.pmesh.stores.kafka.KafkaClasses;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,11 +1,11 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
-import static dev.pmesh.local.kafka.KafkaClasses.hook;
+import static dev.pmesh.stores.kafka.KafkaClasses.hook;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
-import dev.pmesh.local.kafka.KafkaClasses;
+import dev.pmesh.stores.kafka.KafkaClasses;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;

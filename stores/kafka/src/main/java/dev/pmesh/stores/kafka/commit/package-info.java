@@ -3,4 +3,4 @@
  * syncs all partitions share. A copy counts toward an acknowledgement once the journal has it, and
  * a start writes the journal back into the partitions. The design is in journal/group-commit.md.
  */
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;

@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.local.kafka.Recovery;
+import dev.pmesh.stores.kafka.Recovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.local.kafka.RetentionClock;
-import dev.pmesh.local.kafka.RetentionClock.Reading;
+import dev.pmesh.stores.kafka.RetentionClock;
+import dev.pmesh.stores.kafka.RetentionClock.Reading;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

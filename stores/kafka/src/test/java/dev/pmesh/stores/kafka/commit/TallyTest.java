@@ -1,4 +1,4 @@
-package dev.pmesh.local.kafka.commit;
+package dev.pmesh.stores.kafka.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
