@@ -40,6 +40,7 @@
     <module>evidence/expected</module>
     <module>evidence/promisecheck</module>
     <module>evidence/runner</module>
+    <module>evidence/servers</module>
     <module>evidence/simulation</module>
     <module>evidence/benchmarks</module>
     <module>examples/adapter</module>
@@ -251,6 +252,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-expected</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-stock-servers</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
