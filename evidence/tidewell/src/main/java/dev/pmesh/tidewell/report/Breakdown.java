@@ -65,7 +65,8 @@ public record Breakdown(Limit limit, List<Phase> phases, Map<String, Window> win
       int mostBackends,
       long connections,
       long standbyConnections,
-      long standbyReads) {}
+      long standbyReads,
+      PrimaryLoad primary) {}
 
   /** One Kafka cluster. */
   public record Queue(String name, Spread emit) {}

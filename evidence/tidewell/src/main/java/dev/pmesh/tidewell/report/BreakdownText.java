@@ -9,7 +9,9 @@ import dev.pmesh.tidewell.report.Breakdown.Window;
 import dev.pmesh.tidewell.report.Measures.Spread;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A {@link Breakdown} as tables: the waits of all windows, and all else for one of them. */
@@ -33,6 +35,7 @@ public final class BreakdownText {
         + shards(window)
         + "Standbys ran %d lookups, for %d rows read.\n"
             .formatted(window.standbyReads(), window.measures().work().rowsRead())
+        + primaries(window)
         + queues(window)
         + consumers(window)
         + machines(window);
@@ -160,6 +163,26 @@ public final class BreakdownText {
           shard.connections(),
           shard.standbyConnections(),
           shard.standbyReads());
+    }
+    return table;
+  }
+
+  private static Columns primaries(Window window) {
+    Columns table =
+        new Columns("their primaries", "writes/s", "log MB/s", "page images/s", "busy backends");
+    double seconds = Math.max(1, window.seconds());
+    for (Breakdown.Shard shard : Iterables.limit(window.shards(), SLOWEST)) {
+      PrimaryLoad load = shard.primary();
+      table.row(
+          Part.SHARD.key(shard.number()),
+          number(load.writes() / seconds),
+          number(load.logBytes() / 1e6 / seconds),
+          number(load.pageImages() / seconds),
+          load.busy().entrySet().stream()
+              .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+              .limit(4)
+              .map(wait -> wait.getKey() + " " + number(wait.getValue() / seconds))
+              .collect(Collectors.joining(", ")));
     }
     return table;
   }

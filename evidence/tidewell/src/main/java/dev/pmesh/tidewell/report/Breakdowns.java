@@ -161,7 +161,7 @@ final class Breakdowns {
     Usage.Copy fullest =
         copies.stream()
             .max(Comparator.comparingInt(Usage.Copy::mostBackends))
-            .orElse(new Usage.Copy(number, 0, 0, 0, 0, 0));
+            .orElse(new Usage.Copy(number, 0, 0, 0, 0, 0, null));
     Figures figures = readings.of(Part.SHARD.key(number), window);
     return new Breakdown.Shard(
         number,
@@ -171,7 +171,8 @@ final class Breakdowns {
         fullest.mostBackends(),
         copies.stream().mapToLong(Usage.Copy::connections).sum(),
         copies.stream().mapToLong(Usage.Copy::standbyConnections).sum(),
-        copies.stream().mapToLong(Usage.Copy::standbyReads).sum());
+        copies.stream().mapToLong(Usage.Copy::standbyReads).sum(),
+ copies.stream().map(Usage.Copy::asPrimary).filter(Objects::nonNull).reduce(PrimaryLoad.NONE, PrimaryLoad::plus));
   }
 
   private Breakdown.Group group(String window, String consumer) {

@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.report;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one machine did with its time. Windows go by their names, and the whole run by {@link
@@ -41,6 +42,7 @@ public record Usage(
    *
    * @param connections those that it took, of which {@code standbyConnections} as a standby
    * @param standbyReads its lookups in the workload's tables while it was a standby
+   * @param asPrimary null in a share from before that was measured
    */
   public record Copy(
       int shard,
@@ -48,5 +50,6 @@ public record Usage(
       int mostBackends,
       long connections,
       long standbyConnections,
-      long standbyReads) {}
+      long standbyReads,
+      @Nullable PrimaryLoad asPrimary) {}
 }

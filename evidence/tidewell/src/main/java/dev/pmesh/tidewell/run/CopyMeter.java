@@ -12,6 +12,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import dev.pmesh.tidewell.report.PrimaryLoad;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -27,10 +31,33 @@ final class CopyMeter {
       """
       SELECT pg_is_in_recovery(), numbackends, sessions,
         (SELECT sum(pg_stat_get_numscans(indexrelid)) FROM pg_index
-          WHERE indisprimary AND indrelid = ANY (?::text[]::regclass[]))
-      FROM pg_stat_database WHERE datname = current_database()""";
+          WHERE indisprimary AND indrelid = ANY (?::text[]::regclass[])),
+        pg_snapshot_xmax(pg_current_snapshot())::text::bigint, wal_bytes, wal_fpi,
+        ARRAY(SELECT CASE WHEN state <> 'active' THEN 'Client'
+            ELSE coalesce(wait_event, 'Running') END
+          FROM pg_stat_get_activity(NULL)
+          WHERE backend_type = 'client backend' AND state <> 'idle' AND pid <> pg_backend_pid())
+      FROM pg_stat_wal, pg_stat_database WHERE datname = current_database()""";
 
-  private record Sample(boolean standby, int backends, long sessions, long lookups) {}
+  /** Its load counts from the server's start, but for the backends that are busy now. */
+  private record Sample(
+      boolean standby, int backends, long sessions, long lookups, PrimaryLoad load) {
+    static Sample of(ResultSet row) throws SQLException {
+      Map<String, Long> busy =
+          Stream.of((String[]) row.getArray(8).getArray())
+              .collect(Collectors.groupingBy(wait -> wait, Collectors.counting()));
+      var load = new PrimaryLoad(row.getLong(5), row.getLong(6), row.getLong(7), busy);
+      return new Sample(row.getBoolean(1), row.getInt(2), row.getLong(3), row.getLong(4), load);
+    }
+
+    PrimaryLoad loadSince(Sample before) {
+      return new PrimaryLoad(
+          Math.max(0, load.writes() - before.load.writes()),
+          Math.max(0, load.logBytes() - before.load.logBytes()),
+          Math.max(0, load.pageImages() - before.load.pageImages()),
+          load.busy());
+    }
+  }
 
   private final Workload workload;
   private final RunClock clock;
@@ -67,9 +94,7 @@ final class CopyMeter {
           clock.sleepUntil(start + RunClock.micros(second));
           try (ResultSet row = query.executeQuery()) {
             row.next();
-            samples.put(
-                second,
-                new Sample(row.getBoolean(1), row.getInt(2), row.getLong(3), row.getLong(4)));
+            samples.put(second, Sample.of(row));
           }
         }
       } catch (SQLException e) {
@@ -88,6 +113,7 @@ final class CopyMeter {
     long connections = 0;
     long asStandby = 0;
     long reads = 0;
+    PrimaryLoad asPrimary = PrimaryLoad.NONE;
     for (int i = 1; i < some.size(); i++) {
       Sample before = some.get(i - 1);
       Sample after = some.get(i);
@@ -97,7 +123,9 @@ final class CopyMeter {
       if (before.standby && after.standby) {
         asStandby += opened;
         reads += Math.max(0, after.lookups - before.lookups);
-      }
+      } else if (!before.standby && !after.standby) {
+ asPrimary = asPrimary.plus(after.loadSince(before));
+}
     }
     var backends = some.stream().mapToInt(Sample::backends).summaryStatistics();
     return new Usage.Copy(
@@ -106,6 +134,6 @@ final class CopyMeter {
         Math.max(0, backends.getMax()),
         connections,
         asStandby,
-        reads);
+        reads, asPrimary);
   }
 }
