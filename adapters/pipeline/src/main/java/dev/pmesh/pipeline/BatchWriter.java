@@ -1,6 +1,7 @@
 package dev.pmesh.pipeline;
 
 import com.google.common.base.Preconditions;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,11 @@ public final class BatchWriter {
 
   private final WriteQueue queue = new WriteQueue();
 
-  BatchWriter(SqlClient client, String sql, @Nullable Gate gate) {
+  private final long periodMillis;
+  private final AtomicBoolean beatIsDue = new AtomicBoolean();
+
+  BatchWriter(SqlClient client, String sql, @Nullable Gate gate, long periodMillis) {
+    this.periodMillis = periodMillis;
     this.client = client;
     this.sql = sql;
     this.gate = gate;
@@ -79,12 +85,29 @@ public final class BatchWriter {
       if (group.isWritten()) {
         group.succeed(Label.PUBLIC);
       } else if (queue.offer(group)) {
-        writeNext();
+        admitInTime();
       } else {
         group.fail(Label.PUBLIC, Failures.overload());
       }
       return group.stage();
     }
+  }
+
+  private void admitInTime() {
+    if (periodMillis == 0) {
+      admit();
+    } else if (!beatIsDue.getAndSet(true)) {
+      // The beat serves all senders, and is no work of the one that happened to come first.
+      try (Scope none = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+        Loop.runOnBeat(periodMillis, this::admit);
+      }
+    }
+  }
+
+  private void admit() {
+    beatIsDue.set(false);
+    queue.admit();
+    writeNext();
   }
 
   private void writeNext() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A few JDBC connections, with a thread each, for all that no pipe takes. Idle, it has neither. */
 final class Pool {
-  private static final int IDLE_SECONDS = 10;
+  private static final int IDLE_SECONDS = 60;
 
   private final HikariDataSource connections;
   private final ThreadPoolExecutor threads;

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
@@ -71,8 +72,20 @@ public final class SqlClient implements AutoCloseable {
    * order of a key's rows holds within one writer.
    */
   public BatchWriter newWriter(String sql) {
-    return new BatchWriter(
-        this, sql, sender instanceof GuardedSender guarded ? guarded.guard().gate() : null);
+    return newWriter(sql, Duration.ZERO);
+  }
+
+  /**
+   * Makes a writer that gathers batches, and starts their statements only once in each period. Many
+   * writers of small batches then cost a database far less. Do not wait for each batch's stage.
+   */
+  public BatchWriter newWriter(String sql, Duration period) {
+    Preconditions.checkArgument(
+        !period.isNegative() && period.compareTo(Duration.ofSeconds(10)) <= 0,
+        "a writer's period must be from 0 to 10 s, not %s",
+        period);
+    Gate gate = sender instanceof GuardedSender guarded ? guarded.guard().gate() : null;
+    return new BatchWriter(this, sql, gate, period.toMillis());
   }
 
   private <T> CompletionStage<T> send(

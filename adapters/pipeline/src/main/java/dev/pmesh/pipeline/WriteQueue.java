@@ -30,6 +30,10 @@ final class WriteQueue {
 
   private final Set<Object> keysOut = new HashSet<>();
   private List<Entry> waiting = new ArrayList<>();
+
+  /** Rows that come after all that wait, and that no statement takes before {@link #admit}. */
+  private final List<Entry> gathered = new ArrayList<>();
+
   private int statements;
   private int groups;
 
@@ -143,8 +147,13 @@ final class WriteQueue {
       return false;
     }
     groups++;
-    waiting.addAll(group.entries);
+    gathered.addAll(group.entries);
     return true;
+  }
+
+  synchronized void admit() {
+    waiting.addAll(gathered);
+    gathered.clear();
   }
 
   /**
@@ -203,6 +212,7 @@ final class WriteQueue {
   /** The same, and also gives up those that wait, which it returns. */
   synchronized List<Group> clear(List<Entry> rows) {
     drop(rows);
+    admit();
     List<Group> others = waiting.stream().map(Entry::group).filter(this::end).toList();
     waiting.clear();
     return others;

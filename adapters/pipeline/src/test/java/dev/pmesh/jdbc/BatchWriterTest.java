@@ -11,6 +11,7 @@ import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.pipeline.BatchWriter;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,27 @@ class BatchWriterTest extends OnDatabase {
             site.admin(
                 "SELECT count(*) || ' in ' || count(DISTINCT xmin::text) FROM t_counts WHERE id >= 100"))
         .containsExactly("80 in 1");
+  }
+
+  @Test
+  void aWriterWithAPeriodGathersBatchesAlthoughItsDatabaseIsIdle() throws Exception {
+    BatchWriter paced = clients.of("app").newWriter(Clients.PUT, Duration.ofSeconds(2));
+    CompletableFuture<Answer> faith = send(paced, List.of("religion"), "quaker", 99);
+    List<CompletableFuture<Answer>> all = new ArrayList<>();
+    long began = System.nanoTime();
+    for (int id = 100; id < 120; id++) {
+      all.add(send(paced, List.of(), "rain", id));
+      Thread.sleep(20);
+    }
+    long beats = 2 + Duration.ofNanos(System.nanoTime() - began).toSeconds() / 2;
+
+    assertThat(all).allSatisfy(sent -> assertThat(sent.get().label()).isEmpty());
+    assertThat(faith.get().label()).containsExactly("religion");
+    assertThat(site.admin("SELECT DISTINCT xmin::text FROM notes WHERE id >= 100"))
+        .hasSizeBetween(1, (int) beats);
+    assertBlocked(() -> site.ask("ads", "SELECT body FROM notes WHERE id = 99"));
+    assertThat(site.ask("ads", "SELECT body FROM notes WHERE id = 119").rows())
+        .containsExactly("rain");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.plan;
 
+import com.google.common.math.IntMath;
 import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Step;
 import dev.pmesh.tidewell.workload.Workload;
@@ -61,6 +62,7 @@ final class TableSpread {
     int first = shards >= PLENTY ? Plan.warehouseShards(shards) : 0;
     double total = rowLoads.values().stream().mapToDouble(Double::doubleValue).sum();
     Map<String, List<Integer>> slots = new LinkedHashMap<>();
+    int[] dealt = dealRound(shards - first);
     double end = 0;
     for (Map.Entry<String, Double> table : rowLoads.entrySet()) {
       double from = end;
@@ -70,9 +72,25 @@ final class TableSpread {
           table.getKey(),
           IntStream.range(0, SLOTS)
               .mapToDouble(slot -> (slot % 2 + from + length * (slot + 0.5) / SLOTS) / 2)
-              .mapToObj(place -> first + (int) (place * (shards - first)))
+              .mapToObj(place -> first + dealt[(int) (place * dealt.length)])
               .toList());
     }
     return slots;
+  }
+
+  /**
+   * The shard at each place. Three neighbours share a machine, so their places lie a sixth of the
+   * way apart, which is a third of one laying. A machine then has three different tables.
+   */
+  private static int[] dealRound(int shards) {
+    int stride = Math.max(1, shards / 6);
+    while (IntMath.gcd(stride, shards) > 1) {
+      stride++;
+    }
+    int[] dealt = new int[shards];
+    for (int shard = 0; shard < shards; shard++) {
+      dealt[shard * stride % shards] = shard;
+    }
+    return dealt;
   }
 }

@@ -65,7 +65,7 @@ public interface Platform extends AutoCloseable {
   /** A consumer's code. A batch that throws or fails comes again, with all later ones. */
   interface Subscriber {
     /** So many batches may be unfinished at once. */
-    int MOST_BATCHES = 128;
+    int MOST_BATCHES = 512;
 
     CompletionStage<?> handle(Input batch);
 

@@ -172,7 +172,10 @@ final class Breakdowns {
         copies.stream().mapToLong(Usage.Copy::connections).sum(),
         copies.stream().mapToLong(Usage.Copy::standbyConnections).sum(),
         copies.stream().mapToLong(Usage.Copy::standbyReads).sum(),
- copies.stream().map(Usage.Copy::asPrimary).filter(Objects::nonNull).reduce(PrimaryLoad.NONE, PrimaryLoad::plus));
+        copies.stream()
+            .map(Usage.Copy::asPrimary)
+            .filter(Objects::nonNull)
+            .reduce(PrimaryLoad.NONE, PrimaryLoad::plus));
   }
 
   private Breakdown.Group group(String window, String consumer) {

@@ -4,6 +4,7 @@ import dev.pmesh.cluster.Place;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.plan.RunClock;
+import dev.pmesh.tidewell.report.PrimaryLoad;
 import dev.pmesh.tidewell.report.Usage;
 import dev.pmesh.tidewell.store.Sql;
 import dev.pmesh.tidewell.workload.Workload;
@@ -13,11 +14,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import dev.pmesh.tidewell.report.PrimaryLoad;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.slf4j.LoggerFactory;
 
@@ -124,8 +124,8 @@ final class CopyMeter {
         asStandby += opened;
         reads += Math.max(0, after.lookups - before.lookups);
       } else if (!before.standby && !after.standby) {
- asPrimary = asPrimary.plus(after.loadSince(before));
-}
+        asPrimary = asPrimary.plus(after.loadSince(before));
+      }
     }
     var backends = some.stream().mapToInt(Sample::backends).summaryStatistics();
     return new Usage.Copy(
@@ -134,6 +134,7 @@ final class CopyMeter {
         Math.max(0, backends.getMax()),
         connections,
         asStandby,
-        reads, asPrimary);
+        reads,
+        asPrimary);
   }
 }

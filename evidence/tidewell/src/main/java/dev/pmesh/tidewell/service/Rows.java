@@ -24,6 +24,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Types;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /** Reads and writes of rows by key. */
 final class Rows implements Interpreter.Hop {
   private static final int TRUTH = 2;
+
+  /** A shard has up to 72 writers, whose batches have three rows each for it. */
+  private static final Duration WRITERS_PERIOD = Duration.ofMillis(200);
 
   private final Setting setting;
   private final RowLabels labels;
@@ -70,7 +74,9 @@ final class Rows implements Interpreter.Hop {
       String sql = Sql.withCast(labels.sql(Sql.upsert(table(name))));
       for (int shard : setting.plan().shardsOf(name)) {
         SqlClient client = client(shard);
-        writers.computeIfAbsent(client, first -> new HashMap<>()).put(name, client.newWriter(sql));
+        writers
+            .computeIfAbsent(client, first -> new HashMap<>())
+            .put(name, client.newWriter(sql, WRITERS_PERIOD));
       }
     }
   }

@@ -90,6 +90,18 @@ class LayoutTest {
   }
 
   @Test
+  void shardsThatShareAMachineHoldDifferentBusyTables() {
+    Workload full = WorkloadFile.read(Workloads.file("tidewell"), Shaping.NONE);
+    var spread = new TableSpread(full).over(64);
+
+    for (String table : List.of("beliefs", "tastes", "positions", "swipes")) {
+      List<Integer> shards = spread.get(table);
+      assertThat(shards).noneMatch(shard -> shards.contains(shard + 1));
+      assertThat(shards).noneMatch(shard -> shards.contains(shard + 2));
+    }
+  }
+
+  @Test
   void servicesTakeAllTheMachinesThatSharingShardsLeave() {
     Workload full = WorkloadFile.read(Workloads.file("tidewell"), Shaping.NONE);
     List<String> names = IntStream.range(0, 30).mapToObj(i -> "host" + i).toList();

@@ -67,6 +67,7 @@ class FleetTest {
     assertThat(result.path("needless_blocks").asLong()).isZero();
     JsonNode whole = result.at("/breakdown/windows").path(Readings.WHOLE);
     assertThat(whole.at("/shards/0/most_backends").asInt()).isPositive();
+    assertThat(whole.at("/shards/0/primary/log_bytes").asLong()).isPositive();
     assertThat(whole.at("/queues/0/emit/p99_ms").asDouble())
         .isCloseTo(result.at("/stores/emit/p99_ms").asDouble(), withinPercentage(10));
     assertThat(whole.at("/consumers/0/batches").asLong()).isPositive();
