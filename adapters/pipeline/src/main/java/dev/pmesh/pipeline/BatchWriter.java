@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +43,15 @@ public final class BatchWriter {
   /** Null in a client with no guard. */
   private final @Nullable Gate gate;
 
-  private final WriteQueue queue = new WriteQueue();
+  private final WriteQueue queue;
 
-  private final long periodMillis;
+  private final Pace pace;
   private final AtomicBoolean beatIsDue = new AtomicBoolean();
+  private volatile long restsUntil = System.nanoTime();
 
-  BatchWriter(SqlClient client, String sql, @Nullable Gate gate, long periodMillis) {
-    this.periodMillis = periodMillis;
+  BatchWriter(SqlClient client, String sql, @Nullable Gate gate, Pace pace) {
+    this.pace = pace;
+    this.queue = new WriteQueue(pace.rowsAStatement());
     this.client = client;
     this.sql = sql;
     this.gate = gate;
@@ -94,18 +97,31 @@ public final class BatchWriter {
   }
 
   private void admitInTime() {
-    if (periodMillis == 0) {
+    long rest = restsUntil - System.nanoTime();
+    if (rest <= 0 && pace.periodMillis() == 0) {
       admit();
     } else if (!beatIsDue.getAndSet(true)) {
       // The beat serves all senders, and is no work of the one that happened to come first.
       try (Scope none = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
-        Loop.runOnBeat(periodMillis, this::admit);
+        if (rest > 0) {
+          var unused = Loop.schedule(rest, this::onBeat);
+        } else {
+          Loop.runOnBeat(pace.periodMillis(), this::onBeat);
+        }
       }
     }
   }
 
-  private void admit() {
+  private void onBeat() {
     beatIsDue.set(false);
+    if (restsUntil - System.nanoTime() > 0) {
+      admitInTime();
+    } else {
+      admit();
+    }
+  }
+
+  private void admit() {
     queue.admit();
     writeNext();
   }
@@ -203,6 +219,7 @@ public final class BatchWriter {
       writeNext();
       written.forEach(group -> group.succeed(learnt));
     } else if (failure instanceof SQLException error && isOutage(error)) {
+      restsUntil = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pace.drawRestMillis());
       // The error itself could quote another batch's row.
       List<Group> waiting = queue.clear(rows);
       groups.forEach(group -> group.fail(Label.PUBLIC, Failures.unknown(error.getSQLState())));

@@ -72,20 +72,24 @@ public final class SqlClient implements AutoCloseable {
    * order of a key's rows holds within one writer.
    */
   public BatchWriter newWriter(String sql) {
-    return newWriter(sql, Duration.ZERO);
+    return newWriter(sql, Duration.ZERO, 1);
   }
 
   /**
    * Makes a writer that gathers batches, and starts their statements only once in each period. Many
    * writers of small batches then cost a database far less. Do not wait for each batch's stage.
+   *
+   * @param writers about how many write to the table. The more there are, the fewer rows each locks
+   *     at once, and the longer some wait after an outage, so that they do not all return together.
    */
-  public BatchWriter newWriter(String sql, Duration period) {
+  public BatchWriter newWriter(String sql, Duration period, int writers) {
+    Preconditions.checkArgument(writers > 0, "there must be a writer, not %s", writers);
     Preconditions.checkArgument(
         !period.isNegative() && period.compareTo(Duration.ofSeconds(10)) <= 0,
         "a writer's period must be from 0 to 10 s, not %s",
         period);
     Gate gate = sender instanceof GuardedSender guarded ? guarded.guard().gate() : null;
-    return new BatchWriter(this, sql, gate, period.toMillis());
+    return new BatchWriter(this, sql, gate, new Pace(period.toMillis(), writers));
   }
 
   private <T> CompletionStage<T> send(

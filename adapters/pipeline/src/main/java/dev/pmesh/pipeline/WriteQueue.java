@@ -19,15 +19,13 @@ final class WriteQueue {
   /** A second statement goes on while the first waits for its commit. More would cost backends. */
   private static final int STATEMENTS = 2;
 
-  /** The guard runs so many as one statement. */
-  private static final int ROWS_A_STATEMENT = 4000;
-
   /** As many as a consumer may have unfinished. */
   private static final int MOST_BATCHES = 10_000;
 
   /** All writers lock rows in this order, so no two of them deadlock. */
   private static final Comparator<Entry> BY_KEY = (one, other) -> compare(one.key, other.key);
 
+  private final int rowsAStatement;
   private final Set<Object> keysOut = new HashSet<>();
   private List<Entry> waiting = new ArrayList<>();
 
@@ -36,6 +34,10 @@ final class WriteQueue {
 
   private int statements;
   private int groups;
+
+  WriteQueue(int rowsAStatement) {
+    this.rowsAStatement = rowsAStatement;
+  }
 
   /** One row. */
   static final class Entry {
@@ -169,7 +171,7 @@ final class WriteQueue {
     Set<Object> earlier = new HashSet<>(keysOut);
     for (Entry entry : waiting) {
       boolean goes =
-          taken.size() < ROWS_A_STATEMENT
+          taken.size() < rowsAStatement
               && earlier.add(entry.key)
               && (taken.isEmpty() || taken.get(0).group().sharesWith(entry.group()));
       (goes ? taken : left).add(entry);

@@ -89,7 +89,7 @@ class BatchWriterTest extends OnDatabase {
 
   @Test
   void aWriterWithAPeriodGathersBatchesAlthoughItsDatabaseIsIdle() throws Exception {
-    BatchWriter paced = clients.of("app").newWriter(Clients.PUT, Duration.ofSeconds(2));
+    BatchWriter paced = clients.of("app").newWriter(Clients.PUT, Duration.ofSeconds(2), 1);
     CompletableFuture<Answer> faith = send(paced, List.of("religion"), "quaker", 99);
     List<CompletableFuture<Answer>> all = new ArrayList<>();
     long began = System.nanoTime();
@@ -106,6 +106,18 @@ class BatchWriterTest extends OnDatabase {
     assertBlocked(() -> site.ask("ads", "SELECT body FROM notes WHERE id = 99"));
     assertThat(site.ask("ads", "SELECT body FROM notes WHERE id = 119").rows())
         .containsExactly("rain");
+  }
+
+  @Test
+  void oneOfManyWritersLocksFewRowsAtOnce() throws Exception {
+    BatchWriter oneOfMany = clients.of("app").newWriter(Clients.PUT, Duration.ZERO, 80);
+    long[] keys = LongStream.range(0, 1000).toArray();
+    String commits = "SELECT count(*) || ' in ' || count(DISTINCT xmin::text) FROM notes";
+
+    send(oneOfMany, List.of(), "rain", keys).get();
+    assertThat(site.admin(commits + " WHERE body = 'rain'")).containsExactly("1000 in 10");
+    send(notes, List.of(), "snow", keys).get();
+    assertThat(site.admin(commits + " WHERE body = 'snow'")).containsExactly("1000 in 1");
   }
 
   @Test

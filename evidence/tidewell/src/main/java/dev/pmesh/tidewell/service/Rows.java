@@ -70,13 +70,14 @@ final class Rows implements Interpreter.Hop {
             .forEach(shard -> shards.computeIfAbsent(shard, this::connect));
       }
     }
+    int instances = setting.plan().addresses(setting.service().name()).size();
     for (String name : setting.destinations(Step.Op.WRITE)) {
       String sql = Sql.withCast(labels.sql(Sql.upsert(table(name))));
       for (int shard : setting.plan().shardsOf(name)) {
         SqlClient client = client(shard);
         writers
             .computeIfAbsent(client, first -> new HashMap<>())
-            .put(name, client.newWriter(sql, WRITERS_PERIOD));
+            .put(name, client.newWriter(sql, WRITERS_PERIOD, instances));
       }
     }
   }
