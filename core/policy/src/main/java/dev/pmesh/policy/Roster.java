@@ -20,6 +20,14 @@ final class Roster {
   /** Computed on first use. */
   private int hash;
 
+  /**
+   * The buckets of the last two that it was found to contain. A request asks the same of a shared
+   * place at each use. A race only repeats the work.
+   */
+  private @Nullable Object contained;
+
+  private @Nullable Object containedBefore;
+
   private Roster(long[][] buckets, int size) {
     this.buckets = buckets;
     this.size = size;
@@ -43,9 +51,17 @@ final class Roster {
   }
 
   boolean containsAll(Roster other) {
+    Object wanted = other.buckets;
+    if (wanted == buckets || wanted == contained || wanted == containedBefore) {
+      return true;
+    }
     boolean all = other.size <= size;
-    for (int i = 0; all && other.buckets != buckets && i < buckets.length; i++) {
+    for (int i = 0; all && i < buckets.length; i++) {
       all = missing(buckets[i], other.buckets[i]) == 0;
+    }
+    if (all) {
+      containedBefore = contained;
+      contained = wanted;
     }
     return all;
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.heap.Stamped;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Reflected;
 import java.util.Arrays;
@@ -131,6 +132,7 @@ public final class Ledger {
     if (!whole.covers(label)) {
       raise(label);
     }
+    Stamped.stored(value);
     int id = System.identityHashCode(value);
     entries.compute(
         hash(key),

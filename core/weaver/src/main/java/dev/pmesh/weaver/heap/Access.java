@@ -42,6 +42,9 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
         return beforeInItsOwn(receiver);
       }
     }
+    if (write != Write.NEVER && call.stores) {
+      keepLegends(key, value);
+    }
     Churn.Visit visit = keyed && write != Write.NEVER ? visit(receiver, key) : null;
     if (write == Write.BEFORE) {
       stamp(receiver, key, value, visit);
@@ -71,6 +74,17 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
         backing,
         call.isUsed() || call.takesAFunction() ? this : null,
         !call.takesAFunction());
+  }
+
+  private void keepLegends(@Nullable Object first, @Nullable Object last) {
+    if (call.takesContents) {
+      Legends.storedFrom(last);
+    } else if (!call.takesAFunction()) {
+      Legends.stored(last);
+    }
+    if (first != last) {
+      Legends.stored(first);
+    }
   }
 
   private boolean isStampedAsOwn(Object contents) {
@@ -146,6 +160,9 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
       Object receiver, @Nullable Object key, @Nullable Object result, Churn.@Nullable Visit visit) {
     if (call.derived != null && Memory.LINKED.mark(backing.innermost(receiver)) == 0) {
       HeaderStamps.share(result);
+    }
+    if (call.storesItsFunctionsResult() && Memory.LINKED.mark(backing.innermost(receiver)) == 0) {
+      Legends.stored(result);
     }
     if (result != receiver && call.isUsed()) {
       read(receiver, key, write != Write.NEVER && visit == null);

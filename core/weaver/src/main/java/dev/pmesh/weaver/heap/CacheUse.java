@@ -84,7 +84,9 @@ record CacheUse(
     }
     if (stores && first instanceof Map<?, ?> entries) {
       entries.keySet().forEach(each -> stamp(cache, each));
+      Legends.storedFrom(entries);
     } else if (stores) {
+      Legends.stored(last);
       stamp(cache, key);
     }
     if (library.isPresent() && call.isNamed(MAY_LOAD) && hasALoader(cache)) {
@@ -147,6 +149,7 @@ record CacheUse(
     @Override
     public void after(Object receiver, @Nullable Object first, @Nullable Object result) {
       if (Custody.reads() != threadsReads) {
+        Legends.stored(result);
         use.stamp(cache, key);
       }
       all.remove(this);

@@ -30,6 +30,11 @@ final class Call extends Site {
    */
   final boolean givesAConstant;
 
+  /** See {@link Effects#stores} and {@link RisingWrite#takesContents}. */
+  final boolean stores;
+
+  final boolean takesContents;
+
   /** A race loses an entry, which is then worked out again. */
   private @Nullable Seen recent;
 
@@ -59,6 +64,8 @@ final class Call extends Site {
     this.wrapper = Callbacks.wrapperFor(call);
     this.takesAFunction =
         call.desc.contains("Ljava/util/function/") || call.desc.contains("(Ljava/util/Comparator;");
+    this.stores = Effects.stores(this);
+    this.takesContents = stores && RisingWrite.takesContents(this);
   }
 
   /** Null if the call needs no barrier. */

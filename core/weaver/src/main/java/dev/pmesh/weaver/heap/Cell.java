@@ -39,8 +39,13 @@ final class Cell extends WeakReference<Object> {
   /** The label that the array's header may have as its summary. */
   private volatile @Nullable Label summary;
 
-  /** Stamps for which there was no number. */
-  private @Nullable Stamp unsummarised;
+  /** The number of that summary. */
+  private volatile int summaryNumber;
+
+  // These only keep {@link Legends} alive: of the request that first stored the object in a shared
+  // place, and of its own mark.
+  volatile @Nullable Object storedBy;
+  volatile @Nullable Legend ownLegend;
 
   /** Whether the object was an empty buffer or collection when it was first stamped. */
   volatile boolean beganEmpty;
@@ -106,37 +111,49 @@ final class Cell extends WeakReference<Object> {
 
   private void dropTheSummaryUnlessItCovers(Label label) {
     Label known = summary;
+    if (known != null && !known.covers(label)) {
+      dropTheSummaryOf(summaryNumber);
+    }
+  }
+
+  boolean hasTheSummary(int number) {
+    return summaryNumber == number;
+  }
+
+  synchronized void dropTheSummaryOf(int number) {
     Object array = get();
-    if (known != null && array != null && !known.covers(label)) {
+    if (number != 0 && summaryNumber == number && array != null) {
       HeaderStamps.dropTheSummary(array);
       summary = null;
+      summaryNumber = 0;
     }
   }
 
   /**
    * Gives the array a {@linkplain Headers#SUMMARY summary}, if this thread has read all its stamps.
    */
-  void summarise(Object array) {
+  void summarise(Object array, Clearance own) {
     Stamp seen = whole;
-    if (summary != null || (seen != null && seen == unsummarised)) {
+    if (summaryNumber != 0 && !OwnSummaries.isOne(summaryNumber)) {
       return;
     }
     Label all = Label.PUBLIC;
     for (Stamp each = seen; each != null; each = each.next()) {
-      if (!Memory.LINKED.clearance().hasRead(each.label())) {
+      if (!own.hasRead(each.label())) {
         return;
       }
       all = all.join(each.label());
     }
     // Labels that gather members would use up the numbers.
     boolean gathers =
-        seen != null && seen.request() == Stamp.SEVERAL && !all.equals(all.withoutSubjects());
-    int number = seen == null ? Headers.BLANK : gathers ? 0 : LabelNumbers.of(all, 0);
+        seen != null && seen.request() == Stamp.SEVERAL && !LabelNumbers.isCommon(all);
+    int shared = seen == null ? Headers.BLANK : gathers ? 0 : LabelNumbers.of(all, 0);
+    int number = shared == 0 ? own.ownSummaryFor(this) : shared;
     synchronized (this) {
-      if (number == 0) {
-        unsummarised = seen;
-      } else if (whole == seen && anyKey == null && summary == null) {
+      if (number != 0 && number != summaryNumber && whole == seen && anyKey == null) {
+        dropTheSummaryOf(summaryNumber);
         summary = all;
+        summaryNumber = number;
         Memory.LINKED.summarise(array, number);
       }
     }

@@ -82,12 +82,13 @@ final class Cells {
   }
 
   static Cell of(Object holder) {
-    Cell cell = findOrAdd(holder);
+    Cell cell = beside(holder);
     HeaderStamps.moveTo(cell, holder);
     return cell;
   }
 
-  private static Cell findOrAdd(Object holder) {
+  /** As {@link #of}, but a stamp that is in the header stays there. */
+  static Cell beside(Object holder) {
     Cell known = find(holder);
     if (known != null) {
       return known;
@@ -99,7 +100,7 @@ final class Cells {
       return stripe(hash).add(holder, hash);
     }
     Cell own = new Cell(null);
-    return Memory.LINKED.replace(holder, field, null, own) ? own : findOrAdd(holder);
+    return Memory.LINKED.replace(holder, field, null, own) ? own : beside(holder);
   }
 
   private static long spareFieldOf(Object holder) {

@@ -21,11 +21,26 @@ interface Clearance {
   /** Whether the {@linkplain Headers mark} is of this request's, and may take its label. */
   boolean mayStamp(long mark, boolean hasKeys);
 
-  /** The number of {@link #labelOfWrites}, once {@link #mayStamp} has said yes. */
-  int number();
+  /**
+   * Once {@link #mayStamp} has said yes: the number of {@link #labelOfWrites}, joined with the
+   * label of the mark's. Zero if there is none.
+   */
+  int numberOver(int old);
 
-  /** Lets the fast paths pass a label's number, if the label {@linkplain #hasRead was read}. */
+  /** Lets the fast paths pass a whole label's number, if it {@linkplain #hasRead was read}. */
   void admit(int number);
+
+  /** The same for the marks of a legend, one of which has this hash code. */
+  void admit(Legend legend, int hash);
+
+  /**
+   * A number that the fast paths pass on this thread alone, or zero. It is for the array of a cell
+   * whose stamps have all been read.
+   */
+  int ownSummaryFor(Cell cell);
+
+  /** That of this thread's request, or in no zone, of the last that it served. */
+  @Nullable HashRange latestRange();
 
   /** Stamps a field as one of an object of this request's own. False if the object is not. */
   boolean writeOwn(Object holder, long shadow, Site site);

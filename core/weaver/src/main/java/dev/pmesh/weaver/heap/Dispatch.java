@@ -249,14 +249,21 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onWriteField(Object holder, @Nullable Object value, int site) {
-    if (!(value instanceof Sealed)) {
-      Stamps.writeField(holder, (FieldSite) Site.numbered(site));
+    if (value instanceof Sealed) {
+      Legends.stored(value);
+    } else {
+      Stamps.writeField(holder, value, (FieldSite) Site.numbered(site));
     }
   }
 
   @Override
   protected void onRead(Object holder) {
     Stamps.read(holder, true);
+  }
+
+  @Override
+  protected void onReadAgain(Object array) {
+    Actor.take(Stamps.inTheTable(array));
   }
 
   @Override
@@ -269,6 +276,14 @@ final class Dispatch extends Hooks implements Memory {
     if (!(value instanceof Sealed)) {
       ThreadPermit.current().write(array, site);
     }
+    if (value != null && mark(array) == 0) {
+      Legends.stored(value);
+    }
+  }
+
+  @Override
+  protected void onStore(Object value) {
+    Legends.stored(value);
   }
 
   @Override

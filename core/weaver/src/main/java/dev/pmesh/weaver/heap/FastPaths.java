@@ -44,7 +44,7 @@ public abstract class FastPaths extends Headers {
 
   @Inline
   public static boolean isReadableHeader(long header) {
-    return (header & HASH_AND_LOCK_BITS) == UNLOCKED || hasRead(numberIn(header));
+    return (header & HASH_AND_LOCK_BITS) == UNLOCKED || hasRead(header);
   }
 
   /**
@@ -55,34 +55,26 @@ public abstract class FastPaths extends Headers {
     return header(array) & ~AGE;
   }
 
-  /** A number that this thread has read, for a loop to keep at hand. */
-  @Inline
-  public static int ownNumber() {
-    long thread = threadId();
-    Permit permit = permitAt(thread);
-    return permit.reader == thread ? permit.ownNumber : BLANK;
-  }
-
-  @Inline
-  public static boolean isReadableRow(Object array, int ownNumber) {
-    long header = header(array);
-    return numberIn(header) == ownNumber || isReadableHeader(header);
-  }
-
   @Inline
   public static boolean hasIndex(@Nullable Object @Nullable [] array, int index) {
     return array != null && index >= 0 && index < array.length;
   }
 
   @Inline
-  private static boolean hasRead(int number) {
+  private static boolean hasRead(long header) {
     long thread = threadId();
     Permit permit = permitAt(thread);
     return (permit.reader == thread
-            && (number == permit.ownNumber
-                || number == permit.lastNumber
-                || number == permit.earlierNumber))
-        || number == BLANK;
+            && (isInRow(header, permit.ownLeast, permit.ownSpan)
+                || isInRow(header, permit.lastLeast, permit.lastSpan)
+                || isInRow(header, permit.otherLeast, permit.otherSpan)))
+        || numberIn(header) == BLANK;
+  }
+
+  /** As {@link #isWithin}, also for a summary. */
+  @Inline
+  private static boolean isInRow(long header, long least, long span) {
+    return isWithin(header & ~SUMMARY, least, span);
   }
 
   /** As {@link #isReadable}, for what may be a map. */
@@ -90,7 +82,7 @@ public abstract class FastPaths extends Headers {
   protected static boolean isReadableByKey(Object container) {
     long header = header(container);
     return (header & HASH_AND_LOCK_BITS) == UNLOCKED
-        || (hasRead(numberIn(header)) && !(permitAt(threadId()).hasACrowd && isOthers(header)));
+        || (hasRead(header) && !(permitAt(threadId()).hasACrowd && isOthers(header)));
   }
 
   /** The commonest cases of {@link #isReadableByKey}, in the least code. */
@@ -103,7 +95,9 @@ public abstract class FastPaths extends Headers {
     }
     long thread = threadId();
     Permit permit = permitAt(thread);
-    return permit.reader == thread && number == permit.ownNumber && !permit.hasACrowd;
+    return permit.reader == thread
+        && isWithin(header, permit.ownLeast, permit.ownSpan)
+        && !permit.hasACrowd;
   }
 
   private static boolean isOthers(long header) {

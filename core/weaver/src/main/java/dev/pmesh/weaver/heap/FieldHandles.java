@@ -70,7 +70,7 @@ final class FieldHandles {
     public @Nullable Effect before(Object handle, @Nullable Object first, @Nullable Object value) {
       if (writes && !(value instanceof Sealed)) {
         Place place = placeOf(handle);
-        Stamps.writeField(place.holder, place.site);
+        Stamps.writeField(place.holder, null, place.site);
       }
       return call.isUsed() ? this : null;
     }

@@ -2,7 +2,9 @@ package dev.pmesh.weaver.heap;
 
 import dev.pmesh.enforcer.Watch;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +22,16 @@ final class HashRange implements Runnable {
   /** For work that outlives its request, whose range nothing gives back. */
   private static final int LATE_SIZE = 1 << 14;
 
+  /** The most labels with members that one request's marks can have. */
+  private static final int MAX_RANKS = 1024;
+
   private static final int MAX_FREE = 1 << 14;
 
   /** A plain list under the class's lock, as the JDK's queues have advice. */
   private static final List<HashRange> FREE = new ArrayList<>();
+
+  private static final Legend[] NO_LEGENDS = {};
+  private static final int[] NO_SLOTS = {};
 
   private static int newestGeneration;
   private static long nextCode = 1;
@@ -37,6 +45,13 @@ final class HashRange implements Runnable {
 
   private volatile int reserved;
   private volatile boolean closed;
+
+  /** By {@linkplain LabelNumbers#rank rank}, each with its slot among the recent ones. */
+  private Legend[] legends = NO_LEGENDS;
+
+  private int[] slots = NO_SLOTS;
+  private int ranks;
+  private boolean keepsLegends;
 
   private HashRange(int generation, int first, int size) {
     this.generation = generation;
@@ -95,6 +110,54 @@ final class HashRange implements Runnable {
     return all;
   }
 
+  /** The label's number in this request's marks, or zero if it can have none. */
+  int numberOf(Label label) {
+    return LabelNumbers.isCommon(label) ? LabelNumbers.of(label, generation) : rankedNumber(label);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal label may as well have another number.
+  private synchronized int rankedNumber(Label label) {
+    for (int rank = ranks - 1; rank >= 0; rank--) {
+      if (legends[rank].label == label) {
+        return legends[rank].number;
+      }
+    }
+    int number = ranks == MAX_RANKS ? 0 : LabelNumbers.ofRank(label, generation, ranks);
+    if (number != 0) {
+      if (ranks == legends.length) {
+        legends = Arrays.copyOf(legends, 2 * ranks + 2);
+        slots = Arrays.copyOf(slots, legends.length);
+      }
+      Legend legend = new Legend(number, first, closed ? reserved : -size, label);
+      Legends.use();
+      slots[ranks] = RecentLegends.add(legend);
+      legends[ranks++] = legend;
+      if (keepsLegends) {
+        Legends.keep(legend);
+      }
+    }
+    return number;
+  }
+
+  /** For a number that {@link #numberOf} has given. */
+  Label labelOf(int number) {
+    int rank = LabelNumbers.rank(number);
+    return rank < 0 ? LabelNumbers.label(number) : legendAt(rank).label;
+  }
+
+  private synchronized Legend legendAt(int rank) {
+    return legends[rank];
+  }
+
+  /** Has {@link Legends} find this one's for as long as the result lives. */
+  synchronized Object keepTheLegends() {
+    for (int rank = 0; !keepsLegends && rank < ranks; rank++) {
+      Legends.keep(legends[rank]);
+    }
+    keepsLegends = true;
+    return this;
+  }
+
   /** The request is over. */
   @Override
   public void run() {
@@ -103,6 +166,10 @@ final class HashRange implements Runnable {
         return;
       }
       closed = true;
+      for (int rank = 0; rank < ranks; rank++) {
+        legends[rank].extent = reserved;
+        RecentLegends.close(slots[rank], legends[rank]);
+      }
     }
     if (size - reserved >= SIZE / 2) {
       giveBack(new HashRange(generation, first + reserved, size - reserved));
@@ -115,8 +182,11 @@ final class HashRange implements Runnable {
     return fits && hash - first < reserved ? hash - first : -1;
   }
 
-  /** As {@link #offsetOf}, also for what it made before it was over. */
-  boolean has(int hash, int number) {
-    return offsetOf(hash, number) >= 0 || (earlier != null && earlier.has(hash, number));
+  /** This, or the one that the request had before it was over, if the mark is of either. */
+  @Nullable HashRange having(int hash, int number) {
+    if (offsetOf(hash, number) >= 0) {
+      return this;
+    }
+    return earlier == null ? null : earlier.having(hash, number);
   }
 }

@@ -2,7 +2,6 @@ package dev.pmesh.weaver.heap;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.policy.Label;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,26 +35,54 @@ final class HeaderStamps {
   }
 
   /** This thread is about to read the stamp, or to move it. */
-  static @Nullable Stamp of(long mark) {
+  static @Nullable Stamp of(Object holder, long mark) {
     int number = numberOf(mark);
     if (number == Headers.BLANK) {
       return null;
     }
+    HashRange own = ownRangeOf(mark);
+    return stampOf(legendOf(holder, mark, own), own);
+  }
+
+  private static Stamp stampOf(Legend legend, @Nullable HashRange own) {
+    long request = own == null ? Stamp.SEVERAL : Actor.request(Custody.peekZone());
+    return new Stamp(MAKER, legend.label, request, null);
+  }
+
+  /** Null unless this thread's request gave the mark. */
+  private static @Nullable HashRange ownRangeOf(long mark) {
     Zone zone = Custody.peekZone();
     HashRange range = zone == null ? null : HashRange.find(zone);
-    boolean own = range != null && range.has(Memory.LINKED.hashOf(mark), number);
-    return new Stamp(
-        MAKER, LabelNumbers.label(number), own ? Actor.request(zone) : Stamp.SEVERAL, null);
+    return range == null ? null : range.having(Memory.LINKED.hashOf(mark), numberOf(mark));
+  }
+
+  private static Legend legendOf(Object holder, long mark, @Nullable HashRange own) {
+    int number = numberOf(mark);
+    if (LabelNumbers.rank(number) < 0) {
+      return new Legend(number, 0, 0, LabelNumbers.label(number));
+    }
+    return own == null
+        ? Legends.find(holder, number, Memory.LINKED.hashOf(mark))
+        : new Legend(number, own.first, own.reserved(), own.labelOf(number));
   }
 
   /** Raises this thread by the stamp, and lets the fast paths pass the next like it. */
-  static void read(long mark, boolean forWovenCode) {
+  static void read(Object holder, long mark, boolean forWovenCode) {
     int number = numberOf(mark);
-    Clearance own = Memory.LINKED.clearance();
-    if (number != Headers.BLANK && !own.hasRead(LabelNumbers.label(number))) {
-      Actor.raise(of(mark), forWovenCode);
+    if (number == Headers.BLANK) {
+      return;
     }
-    own.admit(number);
+    Clearance own = Memory.LINKED.clearance();
+    HashRange range = ownRangeOf(mark);
+    Legend legend = legendOf(holder, mark, range);
+    if (!own.hasRead(legend.label)) {
+      Actor.raise(stampOf(legend, range), forWovenCode);
+    }
+    if (LabelNumbers.rank(number) < 0) {
+      own.admit(number);
+    } else {
+      own.admit(legend, Memory.LINKED.hashOf(mark));
+    }
   }
 
   /** Whether {@link #write} would take it. */
@@ -74,7 +101,7 @@ final class HeaderStamps {
         return false;
       }
       int old = numberOf(mark);
-      int number = old == Headers.BLANK ? own.number() : join(old, own.number());
+      int number = own.numberOver(old);
       if (number != old && !own.isLiable(site)) {
         return false;
       }
@@ -84,17 +111,6 @@ final class HeaderStamps {
         return number != 0;
       }
     }
-  }
-
-  private static int join(int one, int other) {
-    Label first = LabelNumbers.label(one);
-    Label second = LabelNumbers.label(other);
-    if (second.covers(first)) {
-      return other;
-    }
-    return first.covers(second)
-        ? one
-        : LabelNumbers.of(first.join(second), LabelNumbers.generation(one));
   }
 
   /** The object has been emptied. See {@link Scratch#forgetIfEmpty}. */
@@ -135,10 +151,11 @@ final class HeaderStamps {
    */
   static void admit(Cell cell, Object array) {
     if (inUse) {
-      cell.summarise(array);
+      Clearance own = Memory.LINKED.clearance();
+      cell.summarise(array, own);
       long summary = Memory.LINKED.markOrSummary(array);
-      if (summary < 0) {
-        Memory.LINKED.clearance().admit(numberOf(summary));
+      if (summary < 0 && !OwnSummaries.isOne(numberOf(summary))) {
+        own.admit(numberOf(summary));
       }
     }
   }
@@ -161,7 +178,7 @@ final class HeaderStamps {
   /** The cell has all of it before the header has none, so a reader finds it in one of them. */
   static void moveTo(Cell cell, Object holder) {
     for (long mark = Memory.LINKED.mark(holder); mark != 0; mark = Memory.LINKED.mark(holder)) {
-      Stamp stamp = of(mark);
+      Stamp stamp = of(holder, mark);
       if (stamp != null) {
         cell.beganEmpty = (mark & Headers.BEGAN_EMPTY) != 0;
         cell.write(MAKER, stamp.label(), stamp.request());

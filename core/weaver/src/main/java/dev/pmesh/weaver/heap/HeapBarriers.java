@@ -129,7 +129,8 @@ public final class HeapBarriers implements Weaving {
     Stamps.willAdd(holder, holder);
     Stamps.read(holder, false);
     Births.mayHaveAMark(Object.class);
-    HeaderStamps.read((long) Headers.BLANK << Headers.NUMBER_AT, false);
+    HeaderStamps.of(holder, (long) Headers.BLANK << Headers.NUMBER_AT);
+    Memory.LINKED.clearance().admit(new Legend(Headers.BLANK, 0, 0, Label.PUBLIC).number);
     Code.site(new Site(new Site.Position("", "", 0), "", ""));
 
     ArrayCasts.weave(

@@ -241,7 +241,7 @@ public abstract class Hooks extends SlowPaths {
   @Inline
   public static void readIfChanged(Object array, long header) {
     if (headerOf(array) != header) {
-      readArraySlowly(array);
+      readAgain(array);
     }
   }
 
@@ -249,9 +249,15 @@ public abstract class Hooks extends SlowPaths {
   @Inline
   public static void relay(Object source, long header, @Nullable Object target, int site) {
     if (headerOf(source) != header) {
-      readArraySlowly(source);
+      readAgain(source);
       writeArraySlowly(target, null, site);
     }
+  }
+
+  /** It leaves the header as it is, which must not become what the loop first saw. */
+  @OutOfLine
+  private static void readAgain(Object array) {
+    slow.onReadAgain(array);
   }
 
   @Inline
@@ -343,10 +349,14 @@ public abstract class Hooks extends SlowPaths {
 
   @OutOfLine
   private static void writeArraySlowly(@Nullable Object array, @Nullable Object value, int site) {
-    if (on
-        && array != null
-        && !wasWritten(array, site)
-        && (isSealed(value) || !stampIfOwn(array, 0, false, site))) {
+    if (!on || array == null) {
+      return;
+    }
+    if (wasWritten(array, site)) {
+      if (value != null) {
+        slow.onStore(value);
+      }
+    } else if (isSealed(value) || !stampIfOwn(array, 0, false, site)) {
       slow.onWriteArray(array, value, site);
     }
   }

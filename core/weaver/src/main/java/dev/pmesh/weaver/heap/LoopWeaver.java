@@ -79,7 +79,6 @@ final class LoopWeaver {
   private final Map<Invariants.Value, Integer> headers = new HashMap<>();
   private final Map<Invariants.Value, Integer> wasSet = new HashMap<>();
   private final List<Saved> saved = new ArrayList<>();
-  private int ownNumber;
   private int nextSlot;
 
   /** A variable as it was when the turn began. */
@@ -205,8 +204,6 @@ final class LoopWeaver {
       wasSet.put(field, store(INTEGER));
     }
     if (invariants.checksEachTurn) {
-      add(Code.hook("ownNumber"));
-      ownNumber = store(INTEGER);
       loop.changed.stream().forEach(slot -> save(slot, loop.typeAtHead(body, slot)));
       for (Invariants.Value field : invariants.kept.keySet()) {
         save(slotOf(values, field), field.type());
@@ -289,7 +286,7 @@ final class LoopWeaver {
     code.add(
         step.code() instanceof FieldInsnNode field
             ? fields.isReadable(field)
-            : Code.of(new VarInsnNode(ILOAD, ownNumber), Code.hook("isReadableRow")));
+            : Code.of(Code.hook("isReadable")));
     add(new JumpInsnNode(IFEQ, again));
     stack.subList(0, below).forEach(this::add);
     add(new VarInsnNode(type.getOpcode(ILOAD), result));

@@ -72,7 +72,7 @@ public final class Making implements Runnable {
     }
     for (Slot slot : SLOTS.get(object.getClass())) {
       if (slot.primitive || mayBeData(Memory.LINKED.reference(object, slot.offset), given)) {
-        Stamps.writeField(object, slot.site);
+        Stamps.writeField(object, null, slot.site);
       }
     }
   }

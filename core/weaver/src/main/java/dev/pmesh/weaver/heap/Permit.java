@@ -49,11 +49,15 @@ public class Permit {
   /** The thread's id while the rest holds. They are what it has read, and need not read again. */
   public long reader = NOBODY;
 
-  public int ownNumber;
-  public int lastNumber;
-  public int earlierNumber;
+  // Three rows of marks, each by its least and how far it reaches. The first has its own label.
+  public long ownLeast;
+  public long ownSpan;
+  public long lastLeast;
+  public long lastSpan;
+  public long otherLeast;
+  public long otherSpan;
   public @Nullable Shadow lastShadow;
 
-  /** Whether one of those numbers is of a label that is stricter for one key of a map. */
+  /** Whether one of those rows is of a label that is stricter for one key of a map. */
   public boolean hasACrowd;
 }

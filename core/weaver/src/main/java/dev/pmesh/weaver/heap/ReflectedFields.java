@@ -79,7 +79,7 @@ final class ReflectedFields {
             ? null
             : (isStatic ? STATIC_SITES : SITES).get(field.getDeclaringClass()).get(field.getName());
     if (site != null) {
-      Stamps.writeField(holderOf(field, holder), site);
+      Stamps.writeField(holderOf(field, holder), null, site);
     }
   }
 
@@ -98,7 +98,7 @@ final class ReflectedFields {
           Backing.writeThrough(holder, call);
         }
         for (Class<?> type = holder.getClass(); type != null; type = type.getSuperclass()) {
-          SITES.get(type).values().forEach(site -> Stamps.writeField(holder, site));
+          SITES.get(type).values().forEach(site -> Stamps.writeField(holder, null, site));
         }
       }
       return call.isUsed() ? this : null;

@@ -30,6 +30,10 @@ abstract class SlowPaths extends Routes {
 
   protected abstract void onRead(Object holder);
 
+  protected abstract void onReadAgain(Object array);
+
+  protected abstract void onStore(Object value);
+
   protected abstract void onReadArgument(Object argument);
 
   protected abstract void onWriteArray(Object array, @Nullable Object value, int site);

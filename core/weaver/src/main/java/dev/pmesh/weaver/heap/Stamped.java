@@ -6,6 +6,11 @@ import dev.pmesh.policy.Label;
 public final class Stamped {
   private Stamped() {}
 
+  /** This thread stores the value in a cache, where it may outlast its request. */
+  public static void stored(Object value) {
+    Legends.stored(value);
+  }
+
   /** The label of all that woven code has stored in the object itself. */
   public static Label labelOf(Object holder) {
     Label all = Label.PUBLIC;

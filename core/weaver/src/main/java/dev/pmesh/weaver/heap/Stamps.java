@@ -16,7 +16,7 @@ final class Stamps {
   static @Nullable Stamp ofKey(Object map, @Nullable Object key) {
     long mark = Memory.LINKED.mark(map);
     if (mark != 0) {
-      return ofOneKey(HeaderStamps.of(mark));
+      return ofOneKey(HeaderStamps.of(map, mark));
     }
     Cell cell = Cells.find(map);
     return cell == null ? null : ofOneKey(read(cell, Objects.hashCode(key)));
@@ -74,7 +74,7 @@ final class Stamps {
   static @Nullable Stamp inTheTable(Object holder) {
     long mark = Memory.LINKED.mark(holder);
     if (mark != 0) {
-      return HeaderStamps.of(mark);
+      return HeaderStamps.of(holder, mark);
     }
     Cell cell = Cells.find(holder);
     return cell == null ? null : cell.ofAll();
@@ -89,7 +89,7 @@ final class Stamps {
     }
     long mark = Memory.LINKED.mark(holder);
     if (mark != 0) {
-      HeaderStamps.read(mark, forWovenCode);
+      HeaderStamps.read(holder, mark, forWovenCode);
     } else {
       Cell cell = Cells.find(holder);
       Actor.raise(cell == null ? null : cell.ofAll(), forWovenCode);
@@ -104,19 +104,21 @@ final class Stamps {
     Actor.raise(ofKey(map, key), forWovenCode);
     long mark = Memory.LINKED.mark(map);
     if (mark != 0) {
-      HeaderStamps.read(mark, forWovenCode);
+      HeaderStamps.read(map, mark, forWovenCode);
     }
   }
 
-  static void writeField(Object holder, FieldSite site) {
+  static void writeField(Object holder, @Nullable Object value, FieldSite site) {
     Label label = Actor.labelOfWrites();
     if (label == null) {
       return;
     }
     long shadow = site.shadowIn(holder);
     if (shadow == Shadows.NONE) {
+      Legends.stored(value);
       Cells.of(holder).write(site, label, Actor.request());
     } else if (site.isConstruction() || !Memory.LINKED.clearance().writeOwn(holder, shadow, site)) {
+      Legends.stored(value);
       Shadows.write(holder, shadow, site, label, Actor.request());
     }
   }

@@ -24,9 +24,6 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
   private static final int LEAST_RESERVED = 32;
   private static final int MOST_RESERVED = 4096;
 
-  /** No header has it, also where headers have no numbers. */
-  private static final int NO_NUMBER = -1;
-
   private static final ThreadLocal<@Nullable ThreadPermit> OWN = new ThreadLocal<>();
 
   private final long thread = Dispatch.thread();
@@ -57,6 +54,14 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
 
   /** The one that {@link #stamped} and {@link #span} are of. */
   private @Nullable HashRange range;
+
+  /** The last that it had, also in no zone. */
+  private @Nullable HashRange lastRange;
+
+  private @Nullable OwnSummaries summaries;
+
+  /** Whether those were looked for and cleared since {@link #reader} was set. */
+  private boolean hasFreshSummaries;
 
   private ThreadPermit() {}
 
@@ -126,6 +131,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     born = now == null ? null : own;
     birth = now == null ? null : new Shadow(new Shadows.Content(null, own), label == null, true);
     carried = null;
+    lastRange = range == null ? lastRange : range;
     range = now == null ? null : HashRange.find(now);
     earlier = range == null ? 0 : (long) range.reserved() << Dispatch.hashAt();
     number = 0;
@@ -208,7 +214,8 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
       synchronized (this) {
         if (version == seen && writer == thread) {
           if (reader != thread) {
-            ownNumber = lastNumber = earlierNumber = NO_NUMBER;
+            ownSpan = lastSpan = otherSpan = 0;
+            hasFreshSummaries = false;
             lastShadow = null;
             hasACrowd = false;
           }
@@ -222,16 +229,65 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
 
   @Override
   public void admit(int written) {
-    Label known = LabelNumbers.label(written);
-    if (hasRead(known)) {
-      hasACrowd |= known.singledOut() != known;
-      if (written == number) {
-        ownNumber = written;
-      } else if (written != lastNumber) {
-        earlierNumber = lastNumber;
-        lastNumber = written;
+    if (note(LabelNumbers.label(written))) {
+      admit((long) written << Headers.NUMBER_AT, 1L << Headers.NUMBER_AT, written == number);
+    }
+  }
+
+  @Override
+  public void admit(Legend legend, int hash) {
+    if (note(legend.label)) {
+      long least =
+          (long) legend.number << Headers.NUMBER_AT | (long) legend.first << Dispatch.hashAt();
+      admit(least, (long) legend.settled(hash) << Dispatch.hashAt(), least == stamped);
+    }
+  }
+
+  /** False if the label has not been read. */
+  private boolean note(Label written) {
+    boolean known = hasRead(written);
+    hasACrowd |= known && written.singledOut() != written;
+    return known;
+  }
+
+  private void admit(long least, long reach, boolean isOwn) {
+    if (isOwn) {
+      ownLeast = least;
+      ownSpan = reach;
+      return;
+    }
+    if (least != lastLeast) {
+      otherLeast = lastLeast;
+      otherSpan = lastSpan;
+    }
+    lastLeast = least;
+    lastSpan = reach;
+  }
+
+  @Override
+  public int ownSummaryFor(Cell cell) {
+    if (reader != thread) {
+      return 0;
+    }
+    if (!hasFreshSummaries) {
+      hasFreshSummaries = true;
+      summaries = summaries == null ? OwnSummaries.take() : summaries;
+      if (summaries != null) {
+        summaries.clear();
       }
     }
+    OwnSummaries own = summaries;
+    if (own == null || !(cell.hasTheSummary(own.number) || own.add(cell))) {
+      return 0;
+    }
+    admit((long) own.number << Headers.NUMBER_AT, 1L << Headers.NUMBER_AT, false);
+    return own.number;
+  }
+
+  @Override
+  public @Nullable HashRange latestRange() {
+    Zone now = Custody.peekZone();
+    return now != null ? HashRange.of(now) : range != null ? range : lastRange;
   }
 
   /** Lets the fast paths pass the shadow, if each of its labels was read. Says whether it did. */
@@ -372,13 +428,30 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     // Another thread of the request may have made it.
     long all = (long) known.reserved() << Dispatch.hashAt();
     next = next < span ? next : all;
-    span = all;
+    reach(all);
     return true;
   }
 
   @Override
-  public int number() {
-    return number;
+  public int numberOver(int old) {
+    if (old == Headers.BLANK || old == number) {
+      return number;
+    }
+    HashRange own = requireNonNull(range);
+    Label before = own.labelOf(old);
+    Label now = own.labelOf(number);
+    if (now.covers(before)) {
+      return number;
+    }
+    return before.covers(now) ? old : own.numberOf(before.join(now));
+  }
+
+  /** Its request's marks now reach so far. */
+  private void reach(long all) {
+    span = all;
+    if (ownLeast == stamped && ownSpan != 0) {
+      ownSpan = all;
+    }
   }
 
   /** False if its label can have no number. */
@@ -389,7 +462,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
       earlier = next = span = 0;
     }
     if (number == 0) {
-      number = label == null ? Headers.BLANK : LabelNumbers.of(label, now.generation);
+      number = label == null ? Headers.BLANK : now.numberOf(label);
       long first = (long) now.first << Dispatch.hashAt();
       stamped = (long) number << Headers.NUMBER_AT | first;
       unstamped = (long) Headers.BLANK << Headers.NUMBER_AT | first;
@@ -413,7 +486,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
       int all = now.reserve(Math.min(MOST_RESERVED, Math.max(LEAST_RESERVED, before / 2)));
       // When a request has used its range up, its hash codes come round again.
       next = all == before ? 0 : (long) before << Dispatch.hashAt();
-      span = (long) all << Dispatch.hashAt();
+      reach((long) all << Dispatch.hashAt());
       if (all == 0) {
         return 0;
       }

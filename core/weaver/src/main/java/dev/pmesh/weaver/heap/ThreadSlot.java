@@ -82,6 +82,7 @@ final class ThreadSlot {
     } else if (isScalar(value) && (stamp == null || (mayReset && value.equals(neutral)))) {
       shadow.set(new Content(null, value, request()));
     } else {
+      Legends.stored(value);
       shadow.set(
           new Content(
               value instanceof Sealed ? null : stamp, neutral, untouched ? request() : finder));

@@ -1,0 +1,122 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Subjects;
+import java.lang.ref.WeakReference;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds whose data another request's {@linkplain Headers marked} object has. A request's {@link
+ * Legend}s last as long as anything that it has stored in a shared place, or that another request
+ * has read, and in any case while they are {@linkplain RecentLegends recent}. An object that
+ * outlives them has data of members whose names are lost, which no purpose with consent admits.
+ */
+final class Legends {
+  private static final int FIRST_SWEEP = 1024;
+
+  /** Cells keep these alive. */
+  private static final ConcurrentSkipListMap<Long, WeakReference<Legend>> KEPT =
+      new ConcurrentSkipListMap<>();
+
+  private static int added;
+  private static int sweepAt = FIRST_SWEEP;
+
+  /** Until a label with members has had a number, only work with such a label keeps legends. */
+  private static boolean inUse;
+
+  private Legends() {}
+
+  static void use() {
+    if (!inUse) {
+      inUse = true;
+    }
+  }
+
+  /** For a number that has a {@linkplain LabelNumbers#rank rank}. */
+  static Legend find(Object holder, int number, int hash) {
+    long key = Legend.key(number, hash);
+    Cell cell = Cells.beside(holder);
+    Legend known = cell.ownLegend;
+    if (known == null || !known.has(key)) {
+      known = search(number, hash);
+      cell.ownLegend = known;
+    }
+    return known;
+  }
+
+  private static Legend search(int number, int hash) {
+    long key = Legend.key(number, hash);
+    Map.Entry<Long, WeakReference<Legend>> below = KEPT.floorEntry(key);
+    Legend kept = below == null ? null : below.getValue().get();
+    if (kept != null && kept.has(key)) {
+      return kept;
+    }
+    // A copy would not hear that its request has given back the rest of its codes.
+    Legend recent = RecentLegends.find(key);
+    return recent == null
+        ? new Legend(number, hash, 1, LabelNumbers.label(number).about(Subjects.MIXED))
+        : new Legend(number, recent.first, recent.settled(hash), recent.label);
+  }
+
+  /** Lets it be found for as long as something else refers to it. */
+  static void keep(Legend legend) {
+    KEPT.put(legend.key(), new WeakReference<>(legend));
+    if (isDueForASweep()) {
+      KEPT.values().removeIf(each -> each.refersTo(null));
+      int left = KEPT.size();
+      synchronized (Legends.class) {
+        sweepAt = Math.max(FIRST_SWEEP, left);
+      }
+    }
+  }
+
+  private static synchronized boolean isDueForASweep() {
+    added = added < sweepAt ? added + 1 : 0;
+    return added == 0;
+  }
+
+  /** This thread stores the value in a place that may outlast its request. */
+  static void stored(@Nullable Object value) {
+    if (value == null || ThreadSlot.isScalar(value) || value instanceof Number || !mayBeNeeded()) {
+      return;
+    }
+    long mark = Memory.LINKED.mark(value);
+    if (mark != 0) {
+      HeaderStamps.of(value, mark); // Another request's now has its legend beside it.
+    }
+    // What an earlier request has stored is not of this one's making.
+    Cell known = Cells.find(value);
+    HashRange range =
+        known != null && known.storedBy != null ? null : Memory.LINKED.clearance().latestRange();
+    if (range != null) {
+      Cells.beside(value).storedBy = range.keepTheLegends();
+    }
+  }
+
+  /** The same for the items of one of the JDK's collections or maps. */
+  static void storedFrom(@Nullable Object source) {
+    if (source == null
+        || !mayBeNeeded()
+        || !(Births.isAContainer(source.getClass().getName().replace('.', '/'))
+            || Backing.of(source.getClass()).isFrozen())) {
+      return;
+    }
+    Object items = source instanceof Map<?, ?> map ? map.values() : source;
+    if (items instanceof Collection<?> all) {
+      for (Object item : all.toArray()) {
+        stored(item);
+      }
+    }
+  }
+
+  private static boolean mayBeNeeded() {
+    if (inUse || !HeaderStamps.areInUse()) {
+      return inUse;
+    }
+    Label label = Actor.labelOfWrites();
+    return label != null && !LabelNumbers.isCommon(label);
+  }
+}
