@@ -3,6 +3,7 @@ package dev.pmesh.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.management.ThreadMXBean;
 import dev.pmesh.enforcer.RefusedException;
@@ -18,9 +19,11 @@ import dev.pmesh.enforcer.adapter.ReadBatch.Screened;
 import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Screen;
 import dev.pmesh.protocol.audit.FlowCount;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -221,6 +224,45 @@ class BoundaryTest {
     assertThat(batch.stands(hers)).isTrue();
     mesh.withdraw(1, "ads");
     assertRefused(batch.admit(reader, hers), Reason.STALE_POLICY);
+  }
+
+  @Test
+  void aScreenedAggregateStopsStandingAtItsMaxAgeThoughNobodyChooses() {
+    mesh.apply(
+        POLICY + "consent: {ads: {default: opt_out, max_age: 3s}}\nsubjects: {other: aggregates}");
+    Store totals = ads.store("table:other");
+    Screen consenting = mesh.policy().consent().screenFor(List.of("ads"));
+    batch.refresh();
+    List<Screened> hers = List.of(batch.screenLabelled(read, ITEM, of(1, city)).orThrow());
+    List<Screened> total =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .pollInSameThread()
+            .ignoreExceptions()
+            .until(
+                () ->
+                    List.of(
+                        batch
+                            .screenLabelled(totals, ITEM, city.about(consenting.subjects()))
+                            .orThrow()),
+                batch::stands);
+    await().atMost(Duration.ofMinutes(1)).until(() -> !batch.stands(total));
+    assertThat(batch.stands(hers)).isTrue();
+  }
+
+  @Test
+  void herOwnItemIsWrittenByHerChoiceNowAndNotByTheOneWhenItWasRead() {
+    mesh.apply(
+        CONSENT.replace(
+                "cache: {kind: table, carrier: true}", "cache: {kind: table, purposes: [ads]}")
+            + "subjects: {cache: key}\n");
+    Label whileConsenting = of(1, city);
+    mesh.withdraw(1, "ads");
+    assertThat(prepare(whileConsenting, ITEM)).isInstanceOf(Decision.Blocked.class);
+    Label whileWithdrawn = of(1, city);
+    assertThat(prepare(of(2, city), ITEM)).isInstanceOf(Decision.Blocked.class);
+    mesh.grant(1, "ads");
+    prepare(whileWithdrawn, ITEM).orThrow();
   }
 
   @Test

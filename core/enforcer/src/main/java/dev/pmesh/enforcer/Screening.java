@@ -35,6 +35,10 @@ final class Screening implements ReadBatch {
     final Decision<Screened> decision = new Decision.Allowed<>(this);
     final GuardedStore store;
     final long version;
+
+    /** Those from just before it was judged. */
+    final Object choices;
+
     final Item item;
     final Label own;
     final Label label;
@@ -45,9 +49,17 @@ final class Screening implements ReadBatch {
     /** How many items of the batch that is being admitted it stands for. */
     int admitting;
 
-    Passed(GuardedStore store, long version, Item item, Label own, Label label, boolean observed) {
+    Passed(
+        GuardedStore store,
+        long version,
+        Object choices,
+        Item item,
+        Label own,
+        Label label,
+        boolean observed) {
       this.store = store;
       this.version = version;
+      this.choices = choices;
       this.item = item;
       this.own = own;
       this.label = label;
@@ -65,6 +77,8 @@ final class Screening implements ReadBatch {
         return false;
       } else if (!held.consent().isUsed() && !held.consent().hasErasures()) {
         return true;
+      } else if (choices == choicesOf(held) && !label.subjects().ages()) {
+        return true;
       }
       StoreRules rules = store.under(held);
       return (observed ? rules.letsThrough(label) : rules.allows(label))
@@ -75,6 +89,11 @@ final class Screening implements ReadBatch {
   Screening(Gate gate) {
     this.gate = gate;
     this.skips = new ConsentSkips(gate);
+  }
+
+  /** Not its edition: checks go by newer choices a moment before the enforcer holds that. */
+  private static Object choicesOf(Policy policy) {
+    return policy.consent().screenFor(List.of()).edition();
   }
 
   @Override
@@ -125,6 +144,7 @@ final class Screening implements ReadBatch {
 
   private Decision<Screened> judge(
       GuardedStore store, StoreRules rules, Item item, Item kept, Label own) {
+    Object choices = choicesOf(policy);
     Label label = rules.labelOf(item, own);
     boolean forbidden = !rules.allows(label);
     Denial denial = forbidden ? tryScreen(label, store.target, store, item) : null;
@@ -134,7 +154,7 @@ final class Screening implements ReadBatch {
       gathered = true;
       return Decision.denied(denial);
     }
-    return new Passed(store, policy.version(), kept, own, label, forbidden).decision;
+    return new Passed(store, policy.version(), choices, kept, own, label, forbidden).decision;
   }
 
   private @Nullable Denial tryScreen(Label label, Target to, GuardedStore store, Item item) {

@@ -121,6 +121,7 @@ public final class Consent {
 
   // The keys are sets of the policy's own purposes, which bounds them.
   private final Map<List<Integer>, Screen> screens = new ConcurrentHashMap<>();
+  private final Map<List<String>, Screen> ofReaders = new ConcurrentHashMap<>();
   private final Screen open;
   private volatile Standing standing;
 
@@ -222,7 +223,21 @@ public final class Consent {
 
   /** The member whom a text names, if it {@linkplain Ids#SURE surely} names one. */
   public Subjects of(String id) {
-    return Ids.SURE.takes(id) ? of(Members.key(id)) : Subjects.UNKNOWN;
+    return of(id, Subjects.NOBODY);
+  }
+
+  /**
+   * The same for an item that is made of data with these subjects. If they are just that member,
+   * nothing more of hers is read, and they stand.
+   */
+  public Subjects of(String id, Subjects madeOf) {
+    if (!Ids.SURE.takes(id)) {
+      return Subjects.UNKNOWN;
+    }
+    long member = Members.key(id);
+    long[] named = madeOf.named;
+    boolean hers = !madeOf.crowd && named != null && named.length == 1 && named[0] == member;
+    return hers ? madeOf : of(member);
   }
 
   /** The same label, as read now. A crowd cannot be asked again, and stays as it is. */
@@ -282,6 +297,9 @@ public final class Consent {
 
   /** Tells the members whose data may go to all of these destinations. */
   public Screen screen(List<Destination> readers) {
+    if (isUsed() && readers.size() == 1) {
+      return ofReaders.computeIfAbsent(readers.get(0).purposes(), this::screenFor);
+    }
     return screenFor(readers.stream().flatMap(reader -> reader.purposes().stream()).toList());
   }
 

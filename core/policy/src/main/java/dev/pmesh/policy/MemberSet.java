@@ -74,7 +74,7 @@ final class MemberSet {
   }
 
   boolean contains(long key) {
-    return Leaves.contains(leaf(place(key)), key);
+    return size > 0 && Leaves.contains(leaf(place(key)), key);
   }
 
   /** In no order. */

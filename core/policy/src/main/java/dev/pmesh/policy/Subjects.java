@@ -96,6 +96,11 @@ public final class Subjects {
     return named == null && roster == null;
   }
 
+  /** Whether time alone can change a verdict on them, as a crowd has a {@code max_age}. */
+  public boolean ages() {
+    return crowd && screened.length > 0;
+  }
+
   /** Whether it names more members than its bytes can. */
   public boolean isRoster() {
     return roster != null;
@@ -119,11 +124,14 @@ public final class Subjects {
     if (named == null) {
       return roster == null ? this : of(null, roster, false, screened, sinceSeconds);
     }
-    long[] rest = named;
-    if (owners.named != null && owners.named.length > 0 && named.length > 0) {
-      rest = Arrays.stream(named).filter(member -> !owners.names(member)).toArray();
+    long[] rest = new long[named.length];
+    int count = 0;
+    for (long member : named) {
+      if (owners.named == null || !owners.names(member)) {
+        rest[count++] = member;
+      }
     }
-    return rest.length == 0 ? NOBODY : of(rest, false, screened, sinceSeconds);
+    return count == 0 ? NOBODY : of(Arrays.copyOf(rest, count), false, screened, sinceSeconds);
   }
 
   /** The key of the member, if they name exactly one. */
@@ -201,14 +209,23 @@ public final class Subjects {
   }
 
   private static int[] common(int[] some, int[] others) {
-    return Arrays.equals(some, others)
-        ? some
-        : Arrays.stream(some).filter(tag -> Arrays.binarySearch(others, tag) >= 0).toArray();
+    if (Arrays.equals(some, others)) {
+      return some;
+    }
+    int[] both = new int[some.length];
+    int count = 0;
+    for (int tag : some) {
+      if (Arrays.binarySearch(others, tag) >= 0) {
+        both[count++] = tag;
+      }
+    }
+    return count == some.length ? some : Arrays.copyOf(both, count);
   }
 
   /** Whether joining the other changes nothing. */
+  @SuppressWarnings("ReferenceEquality") // It only saves work.
   public boolean covers(Subjects other) {
-    if (other.isNobody()) {
+    if (other == this || other.isNobody()) {
       return true;
     }
     if (isBatch() && other.roster != null) {
@@ -217,8 +234,8 @@ public final class Subjects {
     if (isNobody() || (other.crowd && !crowd) || sinceSeconds > other.sinceSeconds) {
       return false;
     }
-    for (int tag : screened) {
-      if (!other.isScreenedFor(tag)) {
+    for (int i = 0; screened != other.screened && i < screened.length; i++) {
+      if (!other.isScreenedFor(screened[i])) {
         return false;
       }
     }

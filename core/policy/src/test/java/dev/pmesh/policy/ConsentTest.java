@@ -65,6 +65,17 @@ class ConsentTest {
     assertThat(reaches("ads", hers.join(readMeanwhile))).isTrue();
   }
 
+  @Test
+  void anItemKeepsTheSubjectsOfItsDataOnlyIfTheyAreJustItsMember() {
+    Consent consent = policy.consent();
+    Subjects hers = consent.of(7);
+    assertThat(consent.of("7", hers)).isSameAs(hers);
+    assertThat(consent.of("8", hers).only()).hasValue(8);
+    assertThat(consent.of("7", hers.join(consent.of(8))).only()).hasValue(7);
+    assertThat(consent.of("7", hers.join(Subjects.UNKNOWN)).isUnscreened()).isFalse();
+    assertThat(consent.of("7 000", hers)).isEqualTo(Subjects.UNKNOWN);
+  }
+
   @ParameterizedTest
   @CsvSource({"ads, ads.targeting", "ads.targeting, ads"})
   void aWithdrawalBindsThePurposeThatTakesItsPlaceUntilSheGrantsThat(String former, String heir) {

@@ -24,16 +24,17 @@ record ItemSubject(Consent consent, String by) {
     return !isNobody() && item.isStandIn();
   }
 
-  Subjects of(Item item) {
+  /** Of an item that is made of data with these subjects. */
+  Subjects of(Item item, Subjects madeOf) {
     byte[] key = item.key();
     return switch (by) {
       case Consent.NONE -> Subjects.NOBODY;
-      case "key" -> ofText(key);
+      case "key" -> ofText(key, madeOf);
       case "key:long", "key:int" -> {
         Long id = number(key);
         yield id == null || key == null ? Subjects.UNKNOWN : of(id, key);
       }
-      default -> ofText(field(item));
+      default -> ofText(field(item), madeOf);
     };
   }
 
@@ -83,10 +84,10 @@ record ItemSubject(Consent consent, String by) {
         return binary;
       }
     }
-    return binary.join(ofText(key));
+    return binary.join(ofText(key, Subjects.NOBODY));
   }
 
-  private Subjects ofText(byte @Nullable [] bytes) {
-    return bytes == null ? Subjects.UNKNOWN : consent.of(new String(bytes, UTF_8));
+  private Subjects ofText(byte @Nullable [] bytes, Subjects madeOf) {
+    return bytes == null ? Subjects.UNKNOWN : consent.of(new String(bytes, UTF_8), madeOf);
   }
 }

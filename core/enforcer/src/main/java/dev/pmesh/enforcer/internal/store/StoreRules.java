@@ -114,7 +114,9 @@ public final class StoreRules implements Store.Rules {
     } else if (subject == null || subject.isLeftToTheLabel(item)) {
       return writers.portable().singledOut();
     }
-    return subject.isNobody() ? consent.ofSource(name, writers) : writers.about(subject.of(item));
+    return subject.isNobody()
+        ? consent.ofSource(name, writers)
+        : writers.about(subject.of(item, writers.subjects()));
   }
 
   /** Those whose data an item holds beside its own member's. Readers cannot find these. */
@@ -124,7 +126,7 @@ public final class StoreRules implements Store.Rules {
             || subject.isNobody()
             || subject.isLeftToTheLabel(item)
         ? Subjects.NOBODY
-        : writers.subjects().besides(subject.of(item));
+        : writers.subjects().besides(subject.of(item, writers.subjects()));
   }
 
   /** Whether an item's seal says whose it is, and so has all its members. */
