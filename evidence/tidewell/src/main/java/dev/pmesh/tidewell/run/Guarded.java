@@ -123,7 +123,7 @@ final class Guarded implements Mode {
       new OnCall(plan, folder.credentials(Role.OPERATOR), admin, progress)
           .watchUntil(start + RunClock.micros(workload.duration()));
     }
-    var choosing = members.schedule(start);
+    var choosing = members.schedule(start, plan.options().warmup());
     List<Answer> answers = new ArrayList<>();
     Rules rules = workload.rules();
     for (Change change : workload.timeline(Change.class)) {
@@ -136,7 +136,7 @@ final class Guarded implements Mode {
     List<Withdrawing.Chosen> chosen = choosing.join();
     record(chosen);
     if (!workload.needingConsent().isEmpty()) {
-      progress.accept(Withdrawing.describe(chosen));
+      progress.accept(Withdrawing.describe(chosen, start));
     }
     if (plan.hosts() > 1) {
       notices.post(CHOICES, chosen);

@@ -38,6 +38,10 @@ final class Withdrawing {
   private final Population population;
   private final RunClock clock;
   private final ConsentClient consent;
+  private final SplittableRandom random;
+  private final Set<Integer> drawn = new HashSet<>();
+  private final Collection<Chosen> chosen = new ConcurrentLinkedQueue<>();
+  private final List<CompletableFuture<Void>> groups = new ArrayList<>();
 
   /** What some members chose together, from its sending to its acknowledgement. */
   record Chosen(
@@ -54,6 +58,7 @@ final class Withdrawing {
     this.population = new Population(workload);
     this.clock = clock;
     this.consent = consent;
+    this.random = new SplittableRandom(Seeds.mix(workload.seed(), "consent"));
   }
 
   /** Imports the withdrawals from before the run, and returns their number. */
@@ -72,43 +77,48 @@ final class Withdrawing {
   }
 
   /**
-   * Members are drawn as often as they act, among those who have not withdrawn yet. The future has
-   * all choices once they are acknowledged.
+   * Members are drawn as often as they act, among those who have not withdrawn yet. A wave that
+   * starts with the run goes on during its warm-up too, as the requests do, or the run would meet
+   * its first edition with that code cold. The future has all choices once they are acknowledged.
    */
-  CompletableFuture<List<Chosen>> schedule(long start) {
-    SplittableRandom random = new SplittableRandom(Seeds.mix(workload.seed(), "consent"));
-    Set<Integer> drawn = new HashSet<>();
-    Collection<Chosen> chosen = new ConcurrentLinkedQueue<>();
-    List<CompletableFuture<Void>> groups = new ArrayList<>();
-    for (Withdrawals wave : workload.timeline(Withdrawals.class)) {
-      long due = 0;
-      double end = Math.min(wave.at() + wave.lasts(), workload.duration());
-      for (double at = wave.at(); at < end; at += TICK_SECONDS) {
-        long count = Math.round((at + TICK_SECONDS - wave.at()) * wave.perSecond()) - due;
-        due += count;
-        List<Integer> members =
-            Stream.generate(() -> population.actor(random))
-                .limit(10 * count)
-                .filter(m -> wave.purposes().stream().noneMatch(p -> population.hadWithdrawn(m, p)))
-                .filter(drawn::add)
-                .limit(count)
-                .toList();
-        if (members.isEmpty()) {
-          continue;
-        }
-        Runnable withdraw =
-            () -> chosen.add(choose(members, wave.purposes(), Choice.Action.WITHDRAW));
-        Runnable grant = () -> chosen.add(choose(members, wave.purposes(), Choice.Action.GRANT));
-        var group = CompletableFuture.runAsync(withdraw, at(start, at));
-        double back = at + wave.grantAfter();
-        groups.add(
-            back < workload.duration()
-                ? group.thenCompose(done -> CompletableFuture.runAsync(grant, at(start, back)))
-                : group);
-      }
+  CompletableFuture<List<Chosen>> schedule(long start, double warmup) {
+    List<Withdrawals> waves = workload.timeline(Withdrawals.class);
+    for (Withdrawals wave : waves) {
+      schedule(wave, start, wave.at(), Math.min(wave.at() + wave.lasts(), workload.duration()));
     }
+    // Drawn last, so that the run's own members do not depend on the warm-up's length.
+    waves.stream()
+        .filter(wave -> wave.at() == 0)
+        .forEach(wave -> schedule(wave, start, -warmup, 0));
     return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> List.copyOf(chosen));
+  }
+
+  private void schedule(Withdrawals wave, long start, double from, double to) {
+    long due = 0;
+    for (double at = from; at < to - TICK_SECONDS / 2; at += TICK_SECONDS) {
+      long count = Math.round((at + TICK_SECONDS - from) * wave.perSecond()) - due;
+      due += count;
+      List<Integer> members =
+          Stream.generate(() -> population.actor(random))
+              .limit(10 * count)
+              .filter(m -> wave.purposes().stream().noneMatch(p -> population.hadWithdrawn(m, p)))
+              .filter(drawn::add)
+              .limit(count)
+              .toList();
+      if (members.isEmpty()) {
+        continue;
+      }
+      Runnable withdraw =
+          () -> chosen.add(choose(members, wave.purposes(), Choice.Action.WITHDRAW));
+      Runnable grant = () -> chosen.add(choose(members, wave.purposes(), Choice.Action.GRANT));
+      var group = CompletableFuture.runAsync(withdraw, at(start, at));
+      double back = at + wave.grantAfter();
+      groups.add(
+          back < workload.duration()
+              ? group.thenCompose(done -> CompletableFuture.runAsync(grant, at(start, back)))
+              : group);
+    }
   }
 
   private Executor at(long start, double second) {
@@ -140,9 +150,11 @@ final class Withdrawing {
     consent.apply(choices);
   }
 
-  static String describe(List<Chosen> all) {
+  /** Leaves out those of the warm-up. */
+  static String describe(List<Chosen> all, long start) {
     List<Long> waits =
         all.stream()
+            .filter(some -> some.from >= start)
             .flatMap(some -> some.members.stream().map(member -> some.to - some.from))
             .toList();
     if (waits.isEmpty()) {

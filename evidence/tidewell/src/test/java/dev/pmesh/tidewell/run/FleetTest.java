@@ -61,7 +61,8 @@ class FleetTest {
             "--picture=" + picture);
 
     JsonNode result = Json.read(dir.resolve("result.json"), JsonNode.class);
-    assertThat(result.at("/consent/withdrawals").asLong()).isBetween(2 * 1900L, 2 * 2000L);
+    // Two purposes, for the 10 s of the warm-up and the 20 of the run.
+    assertThat(result.at("/consent/withdrawals").asLong()).isBetween(2 * 2900L, 2 * 3000L);
     assertThat(result.at("/consent/blocked_for_consent").asLong()).isPositive();
     assertThat(result.at("/consent/members_delivered").asLong()).isPositive();
     assertThat(result.path("needless_blocks").asLong()).isZero();
