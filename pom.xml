@@ -20,6 +20,7 @@
     <module>adapters/exits</module>
     <module>adapters/jdbc</module>
     <module>adapters/pipeline</module>
+    <module>adapters/redis</module>
     <module>adapters/sql</module>
     <module>adapters/spring</module>
     <module>adapters/webflux</module>
@@ -221,6 +222,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-redis</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-spring-boot-starter</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -396,6 +402,16 @@
         <groupId>com.zaxxer</groupId>
         <artifactId>HikariCP</artifactId>
         <version>7.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>redis.clients</groupId>
+        <artifactId>jedis</artifactId>
+        <version>7.5.3</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lettuce</groupId>
+        <artifactId>lettuce-core</artifactId>
+        <version>7.4.1.RELEASE</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

@@ -88,6 +88,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-redis</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-spring-boot-starter</artifactId>
         <version>${project.version}</version>
       </dependency>

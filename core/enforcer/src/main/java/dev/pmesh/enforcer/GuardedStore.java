@@ -291,6 +291,19 @@ final class GuardedStore extends PerVersion<StoreRules, RuntimeException> implem
   }
 
   @Override
+  public boolean coversAbsence(Label label, Item item) {
+    try {
+      Policy policy = gate.policy();
+      Label removals = marks().read(policy).removed();
+      StoreRules rules = under(policy);
+      return Label.PUBLIC.covers(removals)
+          || rules.labelOf(item, label).covers(rules.labelOf(item, removals));
+    } catch (RefusedException unknown) {
+      return false;
+    }
+  }
+
+  @Override
   public Decision<Void> readSummary(Zone zone) {
     try {
       Label writes = marks().read(gate.policy()).written();

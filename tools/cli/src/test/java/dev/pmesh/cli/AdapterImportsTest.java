@@ -25,6 +25,7 @@ class AdapterImportsTest {
           "adapters/grpc",
           "adapters/http",
           "adapters/kafka",
+          "adapters/redis",
           "adapters/webflux",
           "servers/sidecar",
           "examples/adapter");

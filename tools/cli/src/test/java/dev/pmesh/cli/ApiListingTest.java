@@ -22,7 +22,7 @@ class ApiListingTest {
   private static final Pattern API =
       Pattern.compile(
           "dev\\.pmesh\\.(policy|enforcer(\\.(adapter|spi|exits|link))?|exits|grpc|http(\\.clients)?|kafka(\\.admin)?|jdbc|query"
-              + "|traffic|protocol\\.(tls|admin))");
+              + "|redis|s3|traffic|protocol\\.(tls|admin))");
 
   @Test
   void theListingHasEveryPublicMemberOutsideInternalPackages() throws IOException {

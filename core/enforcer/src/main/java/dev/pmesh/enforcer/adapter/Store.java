@@ -125,8 +125,17 @@ public interface Store {
   Decision<Void> readAbsence(Zone zone, Item item);
 
   /**
-   * The same for a count or anything else that any item could have changed. That has the store-wide
-   * label, which covers all that was ever written, and is of unknown members.
+   * Whether an item that is written under a label will tell its readers no less than {@link
+   * #readAbsence} would. Then a write may make it of nothing, as by an append, with no such read.
+   * It is no check, and is false if that cannot be told now.
+   *
+   * @throws IllegalStateException if the store is append-only
+   */
+  boolean coversAbsence(Label label, Item item);
+
+  /**
+   * As {@link #read} for a count or anything else that any item could have changed. That has the
+   * store-wide label, which covers all that was ever written, and is of unknown members.
    *
    * @throws IllegalStateException if the store is append-only
    */

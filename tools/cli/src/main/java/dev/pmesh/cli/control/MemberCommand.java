@@ -1,6 +1,7 @@
 package dev.pmesh.cli.control;
 
 import dev.pmesh.cli.Output;
+import dev.pmesh.cli.keyed.KeyedStores;
 import dev.pmesh.cli.sql.MembersRows;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.policy.Members;
@@ -37,6 +38,7 @@ public final class MemberCommand extends AdminCommand {
             new RemoteRegistry(admin.registry()),
             admin.policy(),
             (rows, problems) -> rows.count(member));
+    held.problems().addAll(KeyedStores.unsearched(admin.policy()));
     held.problems().forEach(problem -> output.note("warning: " + problem));
     Map<String, Object> fields = Fields.of(report);
     fields.put("stores", report.getStoresMap());

@@ -6,6 +6,7 @@ import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.control.ExpiryWarnings;
 import dev.pmesh.cli.kafka.BrokerOptions;
 import dev.pmesh.cli.kafka.TopicNames;
+import dev.pmesh.cli.keyed.KeyedStores;
 import dev.pmesh.cli.sql.Databases;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.DatabaseCheck;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "doctor",
     description =
-        "Fail if data in Kafka or PostgreSQL can be read past the guard, or can lose its label, or if a database cannot commit.")
+        "Fail if data in Kafka, PostgreSQL or Redis can be read past the guard, or can lose its label, or if a database cannot commit.")
 public final class DoctorCommand implements Subcommand {
   /** What is unusable is refused, and so safe: it is shown, but is no problem. */
   record Finding(String store, List<String> problems, List<String> unusable) {}
@@ -45,6 +46,7 @@ public final class DoctorCommand implements Subcommand {
   private List<Path> clients = new ArrayList<>();
 
   @Mixin private Databases databases;
+  @Mixin private KeyedStores keyed;
   @Mixin private ControlOptions control;
   @Mixin private BrokerOptions kafka;
   @Mixin private Output output;
@@ -52,13 +54,16 @@ public final class DoctorCommand implements Subcommand {
   @Override
   public Integer call() {
     Policy policy = control.policy();
-    boolean named = kafka.given() || !databases.given().isEmpty();
+    boolean named = kafka.given() || keyed.given() || !databases.given().isEmpty();
     List<Finding> findings = new ArrayList<>();
     if (kafka.given() || !named) {
       kafka.clusters(control).forEach(cluster -> findings.add(examineKafka(cluster, policy)));
     }
     (named ? databases.given() : Databases.local(control))
         .forEach(servers -> findings.add(examineDatabase(servers, policy)));
+    keyed
+        .examine(policy, !named)
+        .forEach(it -> findings.add(new Finding(it.store(), it.problems(), it.conditions())));
     findings.forEach(this::print);
     boolean sound = findings.stream().allMatch(finding -> finding.problems().isEmpty());
     return examineCertificates() && sound ? OK : FAILED;

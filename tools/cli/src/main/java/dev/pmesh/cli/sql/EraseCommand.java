@@ -5,8 +5,10 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.control.FenceNotes;
 import dev.pmesh.cli.control.MemberIds;
+import dev.pmesh.cli.keyed.KeyedStores;
 import dev.pmesh.jdbc.Erasure;
 import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.ConsentClient;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "erase",
     description = {
-      "Withdraw every purpose for members, and delete their rows and tombstones.",
+      "Withdraw every purpose for members, and delete their rows, tombstones and keys.",
       "If it fails halfway, run it again."
     })
 public final class EraseCommand implements Subcommand {
@@ -53,6 +55,7 @@ public final class EraseCommand implements Subcommand {
 
   @Mixin private MemberIds ids;
   @Mixin private MembersRows databases;
+  @Mixin private KeyedStores keyed;
   @Mixin private ControlOptions control;
   @Mixin private Output output;
 
@@ -66,15 +69,20 @@ public final class EraseCommand implements Subcommand {
       if (!whom.again) {
         consent.fence(consent.commit(erasures), new FenceNotes(output, "the erasure"));
       }
+      Policy policy = consent.inForce();
       erased =
           databases.visit(
               control,
               admin.registry(),
-              consent.inForce(),
+              policy,
               (rows, problems) ->
                   whom.again
                       ? rows.repeat(admin.who(), admin::record)
                       : erase(members, rows, admin, problems));
+      keyed.erase(policy, erased);
+      if (keyed.given() && Erasure.databases(admin.registry(), policy).isEmpty()) {
+        erased.needsNoDatabase();
+      }
     }
     erased.problems().forEach(problem -> output.note("pmesh: rows may be left: " + problem));
     erased.receipts().forEach(receipt -> output.note(receipt.describe()));

@@ -60,9 +60,14 @@ public final class MembersRows {
 
   /** The sums over all databases, and why they may lack some. */
   public record Found(Map<String, Long> rows, List<String> problems, List<Receipt> receipts) {
-    private void add(Receipt receipt) {
+    public void add(Receipt receipt) {
       receipts.add(receipt);
       receipt.rows.forEach((table, count) -> rows.merge(table, count, Long::sum));
+    }
+
+    /** For a mesh whose only stores are of other kinds. */
+    void needsNoDatabase() {
+      problems.remove(NONE_GIVEN);
     }
 
     /** Whether a database that was meant to be searched may have more. */

@@ -1,0 +1,284 @@
+package dev.pmesh.redis.internal;
+
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.adapter.Boundary;
+import dev.pmesh.redis.internal.Command.Way;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Sends one connection's calls in their order, on one thread at a time. The script may send a call
+ * back, so nothing follows it until it has answered. The calls that have gathered by then share the
+ * next script.
+ */
+final class Dispatcher {
+  private static final int BATCH = 256;
+  private static final int MOST_ATTEMPTS = 100;
+  private static final byte[][] HELLO = {Reply.of("HELLO")};
+  private static final byte[][] MULTI = {Reply.of("MULTI")};
+  private static final byte[][] EXEC = {Reply.of("EXEC")};
+  private static final byte[][] UNWATCH = {Reply.of("UNWATCH")};
+
+  /** A client's way to its server. */
+  interface Wire {
+    /** Gives the reply or an exception later, on the dispatcher's thread. */
+    void send(byte[][] command, Consumer<Object> reply);
+  }
+
+  private final Boundary boundary;
+  private final Wire wire;
+  private final Deque<Call> waiting = new ArrayDeque<>();
+  private boolean busy;
+  private boolean verified;
+
+  Dispatcher(Boundary boundary, Wire wire) {
+    this.boundary = boundary;
+    this.wire = wire;
+  }
+
+  /** A call that fails if the server cannot be guarded. The first with data is checked anyway. */
+  static Call verification() {
+    return new Call(null, null);
+  }
+
+  /** Sends it now if it can go by itself, and otherwise at a later {@link #drain}. */
+  void add(Call call) {
+    byte[][] direct = call.direct;
+    if (direct != null && verified && !busy && waiting.isEmpty()) {
+      wire.send(direct, call::finish);
+    } else {
+      waiting.add(call);
+    }
+  }
+
+  void drain() {
+    while (!busy && !waiting.isEmpty()) {
+      Call next = waiting.getFirst();
+      byte[][] direct = next.direct;
+      if (!verified && (next.zone != null || direct == null)) {
+        verify();
+      } else if (direct != null) {
+        wire.send(direct, waiting.removeFirst()::finish);
+      } else if (next instanceof KeyCall) {
+        sendBatch();
+      } else if (waiting.removeFirst() instanceof Transaction whole) {
+        begin(whole);
+      } else {
+        next.finish(Reply.of("OK"));
+      }
+    }
+  }
+
+  /** Nothing else is sent until the reply has been handled. */
+  private void exchange(byte[][] command, Consumer<Object> next) {
+    busy = true;
+    wire.send(
+        command,
+        reply -> {
+          busy = false;
+          next.accept(reply);
+          drain();
+        });
+  }
+
+  private void script(byte[] mode, List<KeyCall> calls, Consumer<Object> next) {
+    byte[][] command = Script.command(mode, calls);
+    exchange(
+        command,
+        reply -> {
+          if (Reply.fails(reply, "NOSCRIPT")) {
+            exchange(Script.withText(command), next);
+          } else {
+            next.accept(reply);
+          }
+        });
+  }
+
+  private void verify() {
+    exchange(
+        HELLO,
+        hello -> {
+          String cause = ServerCheck.ofHello(hello);
+          if (cause != null || Reply.isTrouble(hello)) {
+            waiting.removeFirst().finish(cause == null ? hello : new IllegalStateException(cause));
+            return;
+          }
+          script(
+              Script.LOOK,
+              List.of(),
+              reply -> {
+                String why = ServerCheck.ofScript(reply);
+                verified = !Reply.isTrouble(reply);
+                if (!verified) {
+                  waiting
+                      .removeFirst()
+                      .finish(why == null ? reply : new IllegalStateException(why));
+                }
+              });
+        });
+  }
+
+  private void sendBatch() {
+    List<KeyCall> batch = new ArrayList<>();
+    while (batch.size() < BATCH
+        && waiting.peekFirst() instanceof KeyCall call
+        && call.fitsTheScript()) {
+      batch.add(call);
+      waiting.removeFirst();
+    }
+    script(Script.PIPELINE, batch, reply -> settle(batch, reply));
+  }
+
+  private void settle(List<KeyCall> batch, Object reply) {
+    if (!(reply instanceof List<?> answer)) {
+      batch.forEach(call -> call.finish(reply));
+      return;
+    }
+    int done = Script.done(answer);
+    List<KeyCall> again = new ArrayList<>();
+    Set<ByteBuffer> replaced = new HashSet<>();
+    for (int i = 0; i < batch.size(); i++) {
+      KeyCall call = batch.get(i);
+      Object result = Script.take(answer, i, call);
+      if (i < done) {
+        call.finish(result);
+      } else if (replan(call, i == done, replaced)) {
+        again.add(call);
+      }
+    }
+    for (int i = again.size() - 1; i >= 0; i--) {
+      waiting.addFirst(again.get(i));
+    }
+  }
+
+  /**
+   * Whether a call that has not run is to go again.
+   *
+   * @param replaced the keys whose states the calls before it will outdate
+   */
+  private boolean replan(KeyCall call, boolean first, Set<ByteBuffer> replaced) {
+    call.scripted = false;
+    boolean outdates = call.way == Way.SET || call.way == Way.DELETE || call.way == Way.MOVE;
+    for (Key key : call.keys) {
+      if (!call.mayBounce() || replaced.contains(call.nameOf(key))) {
+        key.state = Key.UNSEEN;
+      }
+    }
+    try {
+      if (first && ++call.attempts > MOST_ATTEMPTS) {
+        throw contended();
+      } else if (call.mayBounce()) {
+        call.replan();
+      }
+    } catch (RuntimeException denied) {
+      call.finish(denied);
+      return false;
+    }
+    if (outdates) {
+      call.keys.forEach(key -> replaced.add(call.nameOf(key)));
+    }
+    return true;
+  }
+
+  private RefusedException contended() {
+    return boundary.refusal(
+        RefusedException.Reason.OVERLOAD, "other writers keep changing a Redis key's label");
+  }
+
+  private void begin(Transaction whole) {
+    if (whole.watched == null) {
+      attempt(whole, 1);
+      return;
+    }
+    // EXEC ends the watch, so there is only one attempt, and it needs the keys' states.
+    script(
+        Script.LOOK,
+        whole.calls,
+        reply -> {
+          if (replan(whole, reply)) {
+            attemptWatched(whole);
+          } else {
+            wire.send(UNWATCH, ignored -> {});
+          }
+        });
+  }
+
+  private void attempt(Transaction whole, int attempt) {
+    script(
+        Script.ATOMIC,
+        whole.calls,
+        reply -> {
+          if (hasRun(whole, reply)) {
+            whole.finish(take(whole, (List<?>) reply));
+          } else if (attempt == MOST_ATTEMPTS) {
+            whole.finish(contended());
+          } else if (replan(whole, reply)) {
+            attempt(whole, attempt + 1);
+          }
+        });
+  }
+
+  private void attemptWatched(Transaction whole) {
+    wire.send(MULTI, ignored -> {});
+    wire.send(Script.withText(Script.command(Script.ATOMIC, whole.calls)), ignored -> {});
+    exchange(
+        EXEC,
+        executed -> {
+          Object reply = executed instanceof List<?> one ? one.get(0) : executed;
+          if (hasRun(whole, reply)) {
+            whole.finish(take(whole, (List<?>) reply));
+          } else if (Reply.isTrouble(reply)) {
+            whole.finish(reply);
+          } else {
+            abort(whole);
+          }
+        });
+  }
+
+  /** That it did not run tells of whoever has written the keys since. */
+  private void abort(Transaction whole) {
+    script(
+        Script.LOOK,
+        whole.calls,
+        reply -> {
+          if (reply instanceof List<?> answer) {
+            var unused = take(whole, answer);
+          }
+          whole.finish(Reply.isTrouble(reply) ? reply : Reply.Nil.ARRAY);
+        });
+  }
+
+  private static boolean hasRun(Transaction whole, Object reply) {
+    return reply instanceof List<?> answer && Script.done(answer) == whole.calls.size();
+  }
+
+  private static List<Object> take(Transaction whole, List<?> answer) {
+    List<Object> replies = new ArrayList<>();
+    for (int i = 0; i < whole.calls.size(); i++) {
+      replies.add(Script.take(answer, i, whole.calls.get(i)));
+    }
+    return replies;
+  }
+
+  /** Whether it is to go on. If not, it is finished. */
+  private static boolean replan(Transaction whole, Object reply) {
+    if (!(reply instanceof List<?> answer)) {
+      whole.finish(reply);
+      return false;
+    }
+    var unused = take(whole, answer);
+    try {
+      whole.plan();
+      return true;
+    } catch (RuntimeException denied) {
+      whole.finish(denied);
+      return false;
+    }
+  }
+}

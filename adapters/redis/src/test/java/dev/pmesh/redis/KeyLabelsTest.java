@@ -1,0 +1,382 @@
+package dev.pmesh.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.adapter.Sweep;
+import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.TestMesh;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.api.StatefulRedisConnection;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Protocol;
+import redis.clients.jedis.Response;
+import redis.clients.jedis.Transaction;
+
+/** What the contracts leave out: each kind of command, and all that Redis adds to keys. */
+class KeyLabelsTest {
+  private static final String POLICY =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+        city: {owner: privacy, allow: ["*"]}
+      destinations:
+        app: {kind: service, carrier: true}
+        ads: {kind: service, purposes: [ads]}
+        "table:redis.cache/k": {kind: table, carrier: true}
+        "table:redis.cache/open": {kind: table, carrier: true}
+        "table:redis.cache/kept": {kind: table, carrier: true}
+        "table:redis.cache/member": {kind: table, carrier: true}
+        "table:redis.cache/view": {kind: table, carrier: true}
+        "table:redis.cache/_": {kind: table, carrier: true}
+      sources:
+        entry: []
+      consent: {ads: opt_out}
+      subjects:
+        "table:redis.cache/member": key
+        "table:redis.cache/view": part3
+        "table:redis.cache/open": none
+      """;
+
+  private static Site site;
+  private static TestMesh mesh;
+  private static int emptied;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    site = new Site(folder);
+    mesh = TestMesh.start(POLICY);
+  }
+
+  @AfterAll
+  static void stop() {
+    mesh.close();
+    site.close();
+  }
+
+  @BeforeEach
+  void empty() {
+    site.empty();
+    // So that no earlier test's removals label this one's keys.
+    mesh.apply(POLICY.replace("cache/k\": {", "cache/k\": {emptied: " + ++emptied + ", "));
+  }
+
+  private static <T> T as(String service, Label label, Function<Jedis, T> work) {
+    try (Scope request = mesh.enforcer(service).enter("entry", label);
+        Jedis jedis = site.jedis(mesh.enforcer(service)).connect()) {
+      return work.apply(jedis);
+    }
+  }
+
+  /** Commands have semicolons between them. Gives the last one's reply. */
+  private static Object run(String service, Label label, String commands) {
+    return as(
+        service,
+        label,
+        jedis -> {
+          Object last = null;
+          for (String command : commands.split("; ", -1)) {
+            String[] words = command.split(" ", -1);
+            String[] arguments = Arrays.copyOfRange(words, 1, words.length);
+            last = jedis.sendCommand(Protocol.Command.valueOf(words[0]), arguments);
+          }
+          return last instanceof byte[] text ? new String(text, UTF_8) : last;
+        });
+  }
+
+  private static Object open(String commands) {
+    return run("app", Label.PUBLIC, commands);
+  }
+
+  private static Object secret(String commands) {
+    return run("app", mesh.label("religion"), commands);
+  }
+
+  private static Object ads(String commands) {
+    return run("ads", Label.PUBLIC, commands);
+  }
+
+  private static void assertBlocked(ThrowingCallable attempt) {
+    Throwable thrown = catchThrowable(attempt);
+    assertThat(thrown).isNotNull();
+    assertThat(FlowException.behind(thrown)).isInstanceOf(BlockedException.class);
+  }
+
+  /** Ads may read the key before the change, and a public key beside it afterwards. */
+  @ParameterizedTest
+  @CsvSource({
+    "SET k:1 1, INCR k:1",
+    "SET k:1 1, APPEND k:1 x",
+    "SET k:1 1, SET k:1 x XX",
+    "SET k:1 1, EXPIRE k:1 9000",
+    "SET k:1 1 EX 9000, PERSIST k:1",
+    "SET k:1 1, GETDEL k:1",
+    "HSET k:1 a 1 b 2, HSET k:1 a 2",
+    "HSET k:1 a 1 b 2, HDEL k:1 a",
+    "HSET k:1 a 1, HDEL k:1 a",
+    "RPUSH k:1 a b, LSET k:1 0 x",
+    "RPUSH k:1 a b; RPUSH k:2 c, LMOVE k:2 k:1 LEFT LEFT",
+    "SADD k:1 a b, SPOP k:1",
+    "ZADD k:1 1 a, ZINCRBY k:1 1 a",
+    "SET k:1 1; SET k:2 2, RENAME k:2 k:1",
+    "SADD k:1 a; SADD k:2 b, SUNIONSTORE k:1 k:2"
+  })
+  void aChangeLabelsItsKeyAlone(String setUp, String change) {
+    open(setUp + "; HSET k:9 a b");
+    assertThat(ads("EXISTS k:1")).isEqualTo(1L);
+    secret(change);
+    assertBlocked(() -> ads("EXISTS k:1"));
+    assertThat(ads("HGET k:9 a")).isEqualTo("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET kept:s",
+        "STRLEN kept:s",
+        "GETRANGE kept:s 0 1",
+        "MGET kept:p kept:s",
+        "EXISTS kept:s",
+        "TTL kept:s",
+        "TYPE kept:l",
+        "GET kept:l",
+        "HGET kept:s a",
+        "SETNX kept:s x",
+        "INCR kept:s",
+        "GETDEL kept:s",
+        "LLEN kept:l",
+        "LPOP kept:l",
+        "RPUSH kept:l x",
+        "LMOVE kept:l kept:m LEFT LEFT",
+        "RENAME kept:s kept:t",
+        "COPY kept:s kept:t",
+        "SINTER kept:none kept:l",
+        "KEYS kept:*",
+        "SCAN 0 MATCH kept:p*",
+        "INFO"
+      })
+  void whatTellsOfAKeyIsBlockedAndChangesNothing(String command) {
+    secret("SET kept:s quaker; RPUSH kept:l quaker");
+    open("SET kept:p sale; RPUSH kept:q sale");
+    assertBlocked(() -> ads(command));
+    assertThat(secret("GET kept:s")).isEqualTo("quaker");
+    assertThat(secret("LLEN kept:l")).isEqualTo(1L);
+    assertThat(ads("GET kept:p")).isEqualTo("sale");
+    assertThat(ads("RPUSH kept:q more; LLEN kept:q")).isEqualTo(2L);
+    assertThat(ads("GET kept:none")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SET k:1 quaker, RENAME k:1 k:2",
+    "SET k:1 quaker, COPY k:1 k:2",
+    "SET k:2 quaker, APPEND k:2 s",
+    "SADD k:2 quaker, SADD k:2 x",
+    "RPUSH k:1 quaker, RPOPLPUSH k:1 k:2",
+    "SADD k:1 quaker, SUNIONSTORE k:2 k:1",
+    "ZADD k:1 1 quaker, ZUNIONSTORE k:2 1 k:1",
+    "SET k:1 quaker, MULTI; COPY k:1 k:3; RENAME k:3 k:2; EXEC",
+    "SET k:1 quaker, WATCH k:1; MULTI; SET k:2 x; EXEC"
+  })
+  void aPublicRequestCarriesAKeysLabelAlong(String secretly, String publicly) {
+    secret(secretly);
+    open(publicly);
+    assertThat(labelOf("k:2")).isEqualTo(mesh.label("religion"));
+  }
+
+  /** The key's own, so that no store-wide label can stand in for it. */
+  private static Label labelOf(String key) {
+    return as(
+        "app",
+        Label.PUBLIC,
+        jedis -> {
+          assertThat(jedis.exists(key)).isTrue();
+          return Zone.current().label().withoutSubjects();
+        });
+  }
+
+  @Test
+  void aKeyThatIsMadeOfNothingTellsOfTheRemovals() {
+    open("INCR before; SET after 7");
+    secret("DEL after");
+    open("INCR after");
+    assertBlocked(() -> ads("GET after"));
+    assertThat(ads("INCR before")).isEqualTo(2L);
+  }
+
+  @Test
+  void aTransactionsWritesHaveTheLabelOfItsEnd() {
+    secret("SET k:1 quaker");
+    as(
+        "app",
+        Label.PUBLIC,
+        jedis -> {
+          Transaction both = jedis.multi();
+          both.set("k:2", "x");
+          Zone.current().join(mesh.label("religion"), "a later read");
+          return both.exec();
+        });
+    assertThat(labelOf("k:2")).isEqualTo(mesh.label("religion"));
+    assertBlocked(() -> ads("MULTI; SET open:1 x; GET k:1; EXEC"));
+    assertThat(ads("GET open:1")).isNull();
+  }
+
+  @Test
+  void aBlockInAPipelineFailsItsOwnCommand() {
+    secret("RPUSH kept:l quaker");
+    as(
+        "ads",
+        Label.PUBLIC,
+        jedis -> {
+          Pipeline pipeline = jedis.pipelined();
+          Response<String> popped = pipeline.lpop("kept:l");
+          pipeline.incr("open:n");
+          Response<String> counted = pipeline.get("open:n");
+          pipeline.sync();
+          assertBlocked(popped::get);
+          return assertThat(counted.get()).isEqualTo("1");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EVAL 1 0",
+        "PUBLISH a b",
+        "BLPOP k:1 1",
+        "DUMP k:1",
+        "SORT k:1",
+        "FLUSHALL",
+        "DBSIZE"
+      })
+  void whatCannotBeTracedIsRefusedByName(String command) {
+    assertThatThrownBy(() -> open(command))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("Redis's " + command.split(" ", 2)[0] + " is not supported");
+  }
+
+  @Test
+  void aKeyspaceThatIsNotListedIsClosedAndASecretNameStaysOutOfTheAudit() {
+    assertBlocked(() -> open("GET session:1"));
+    assertBlocked(() -> secret("SET quaker:1 x"));
+    assertThat(mesh.audit().toString()).contains("cache/session").doesNotContain("quaker");
+  }
+
+  @Test
+  void aNoteEndsWithItsKeyAndIsNeverShown() {
+    open("SADD open:1 a; EXPIRE open:1 9000; RENAME open:1 open:2; SADD open:3 a; SREM open:3 a");
+    Set<String> keys = as("ads", Label.PUBLIC, jedis -> jedis.keys("open:*"));
+    assertThat(keys).containsExactly("open:2");
+    assertThatThrownBy(() -> open("SET open:2\0pmesh x")).isInstanceOf(RefusedException.class);
+    try (Jedis plain = site.plain()) {
+      assertThat(plain.keys("*")).hasSize(2);
+      assertThat(plain.pexpireTime("open:2\0pmesh")).isEqualTo(plain.pexpireTime("open:2"));
+      plain.del("open:2\0pmesh"); // As an eviction would.
+    }
+    assertBlocked(() -> open("SADD open:2 b"));
+  }
+
+  /** One connection serves requests of three labels at once, and each has a key of its own. */
+  @Test
+  void requestsThatShareAConnectionKeepTheirLabelsAndLoseNoUpdate() throws Exception {
+    List<Label> labels = List.of(Label.PUBLIC, mesh.label("religion"), mesh.label("city"));
+    try (RedisClient client = site.lettuce(mesh.enforcer("app"))) {
+      List<StatefulRedisConnection<String, String>> two =
+          List.of(client.connect(), client.connect());
+      List<CompletableFuture<Label>> seen =
+          IntStream.range(0, 600)
+              .mapToObj(
+                  i -> {
+                    try (Scope request = mesh.enforcer("app").enter("entry", labels.get(i % 3))) {
+                      var redis = two.get(i % 2).async();
+                      return redis
+                          .incr("kept:" + i % 3)
+                          .thenApply(count -> Zone.current().label())
+                          .thenCompose(own -> redis.hincrby("k:all", "n", 1).thenApply(n -> own))
+                          .toCompletableFuture();
+                    }
+                  })
+              .toList();
+      try (Scope request = mesh.enforcer("app").enter("entry")) {
+        for (int i = 0; i < seen.size(); i++) {
+          assertThat(seen.get(i).get().withoutSubjects()).isEqualTo(labels.get(i % 3));
+        }
+      }
+      try (Scope request = mesh.enforcer("app").enter("entry")) {
+        assertThat(two.get(0).reactive().get("kept:0").block()).isEqualTo("200");
+        assertThat(Zone.current().label()).isEqualTo(Label.PUBLIC);
+        assertThat(two.get(0).reactive().hget("k:all", "n").block()).isEqualTo("600");
+        assertThat(Zone.current().label()).isEqualTo(mesh.label("religion", "city"));
+      }
+    }
+  }
+
+  @Test
+  void anErasureDeletesHerKeysInEachDatabaseAndCountsThoseOfUnknownMembers() {
+    Label city = mesh.label("city");
+    Label hers = city.about(mesh.enforcer("app").consent().of(70).subjects());
+    run("app", city, "SET member:{70}:bio x; SET member:71 x; SET view:5:70 x; SET kept:anybody x");
+    run("app", hers, "SET kept:hers x; SELECT 3; SADD member::70 x");
+    mesh.withdraw(70, "ads");
+    assertBlocked(() -> ads("GET member:{70}:bio"));
+    assertBlocked(() -> ads("GET view:5:70"));
+    assertThat(ads("GET member:71")).isEqualTo("x");
+    mesh.erase(70);
+    try (RedisAdmin admin = site.admin(mesh.policy());
+        Jedis plain = site.plain()) {
+      assertThat(admin.erase())
+          .isEqualTo(
+              Map.of(
+                  "table:redis.cache/member", new Sweep.Tally(2, 0),
+                  "table:redis.cache/view", new Sweep.Tally(1, 0),
+                  "table:redis.cache/kept", new Sweep.Tally(1, 1)));
+      assertThat(plain.keys("*")).containsOnly("member:71", "kept:anybody");
+      plain.select(3);
+      assertThat(plain.keys("*")).isEmpty();
+    }
+  }
+
+  @Test
+  void valuesThatTheFirstFormatStoredStillOpen() {
+    try (Jedis plain = site.plain()) {
+      HexFormat hex = HexFormat.of();
+      plain.set(
+          "open:s".getBytes(UTF_8),
+          hex.parseHex("f501000a000000043bf7d100030000001000b497830073616c65"));
+      plain.sadd("open:t", "sale");
+      plain.rename("open:s", "open:kept");
+      plain.rename("open:t", "open:s");
+      plain.set("open:s\0pmesh".getBytes(UTF_8), hex.parseHex("017300000001030000001000b4978300"));
+      assertThat(ads("SISMEMBER open:s sale")).isEqualTo(1L);
+      plain.rename("open:kept", "open:s");
+      assertThat(ads("GET open:s")).isEqualTo("sale");
+    }
+  }
+}

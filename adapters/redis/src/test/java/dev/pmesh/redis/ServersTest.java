@@ -1,0 +1,127 @@
+package dev.pmesh.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.adapter.Agent;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.testkit.TestMesh;
+import io.lettuce.core.RedisClient;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.JedisPoolConfig;
+
+/** Servers' settings and users, and servers that crash. */
+class ServersTest {
+  private static final String POLICY =
+      """
+      purposes: [product]
+      categories: {}
+      destinations:
+        app: {kind: service, purposes: [product]}
+        "table:redis.cache/k": {kind: table, carrier: true}
+      sources:
+        entry: []
+      """;
+
+  /** As the manual has it. */
+  private static final String[] SERVICE = "on >secret ~* +@all -@admin".split(" ");
+
+  private static TestMesh mesh;
+  private static Enforcer app;
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void start() {
+    Agent.doWithout();
+    mesh = TestMesh.start(POLICY);
+    app = mesh.enforcer("app");
+  }
+
+  @AfterAll
+  static void stop() {
+    mesh.close();
+  }
+
+  private static JedisClientConfig user(String name) {
+    return DefaultJedisClientConfig.builder()
+        .user(name)
+        .password("secret")
+        .timeoutMillis(60_000)
+        .build();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--cluster-enabled yes --cluster-port 0, connect to a standalone server",
+    "--user default on nopass ~* +@all -@scripting, allow it +eval +evalsha",
+    "--rename-command HELLO ELSEWHERE, upgrade it to 7.0"
+  })
+  void aServerThatCannotBeGuardedStopsTheStart(String options, String cure) {
+    String free = "port " + Ports.free();
+    try (Site site = new Site(folder, options.replace("port 0", free).split(" "));
+        RedisClient lettuce = site.lettuce(app)) {
+      assertThatThrownBy(() -> site.jedis(app).connect()).hasMessageContaining(cure);
+      assertThatThrownBy(lettuce::connect).hasMessageContaining(cure);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // Most programs still use JedisPool.
+  void clientsGoOnAfterACrashThatLosesTheScript() {
+    try (Site site = new Site(folder);
+        RedisClient lettuce = site.lettuce(app);
+        Scope request = app.enter("entry")) {
+      JedisPoolConfig testing = new JedisPoolConfig();
+      testing.setTestOnBorrow(true);
+      var pool = site.jedis(app).pool(testing);
+      var redis = lettuce.connect().sync();
+      try (Jedis jedis = pool.getResource()) {
+        assertThat(jedis.incr("k:n")).isEqualTo(1);
+      }
+      try (Jedis plain = site.plain()) {
+        plain.save();
+      }
+      site.server.crash();
+      assertThat(redis.incr("k:n")).isEqualTo(2);
+      try (pool;
+          Jedis jedis = pool.getResource()) {
+        assertThat(jedis.incr("k:n")).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  void theDoctorFindsSideDoorsUntilTheyAreClosed() {
+    try (Site site = new Site(folder);
+        Jedis plain = site.plain()) {
+      plain.aclSetUser("ops", "on", ">secret", "~*", "+@all");
+      plain.aclSetUser("app", "on", "nopass", "~*", "+@all");
+      plain.set("k:1", "quaker");
+      try (var admin = new RedisAdmin(mesh.policy(), "cache", site.address(), user("ops"))) {
+        assertThat(String.join("\n", admin.problems()))
+            .contains("clients with no password", "app needs no password", "app may run MONITOR")
+            .contains("table:redis.cache/k has 1 keys with no sound label");
+        plain.del("k:1");
+        plain.aclSetUser("app", SERVICE);
+        plain.aclSetUser("default", "off");
+        try (Jedis guarded = new GuardedJedis(app, "cache", site.address(), user("app")).connect();
+            Scope request = app.enter("entry")) {
+          assertThat(guarded.sadd("k:2", "a")).isEqualTo(1);
+        }
+        assertThat(admin.problems()).isEmpty();
+      }
+    }
+  }
+}
