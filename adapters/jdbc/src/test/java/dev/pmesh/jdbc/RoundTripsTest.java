@@ -2,10 +2,12 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,9 @@ class RoundTripsTest extends OnDatabase {
       2 2 DELETE FROM @ WHERE id = ?
       1 1 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO NOTHING
       """;
+
+  private static final String UPSERT =
+      "INSERT INTO notes (id) VALUES (?) ON CONFLICT (id) DO UPDATE SET n = notes.n + 1";
 
   private interface Run {
     void on(int key) throws SQLException;
@@ -72,6 +77,45 @@ class RoundTripsTest extends OnDatabase {
     assertThat(cost(key -> site.batch("ads", update, many)))
         .as("under a savepoint")
         .isEqualTo("1 3");
+  }
+
+  @Test
+  void largeBatch() throws SQLException {
+    List<Integer> many = IntStream.range(0, 1000).boxed().toList();
+
+    assertThat(cost(key -> site.batch("ads", UPSERT, many))).isEqualTo("1 1");
+  }
+
+  /** In a transaction it would keep the row from the next batch for a round trip more. */
+  @Test
+  void batchThatWaitsItsTurnForABusyRow() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    String holdOn =
+        """
+        DO $$ BEGIN
+          WHILE NOT EXISTS (SELECT FROM pg_locks WHERE waitstart < clock_timestamp() - interval '80 ms') LOOP
+            PERFORM pg_sleep(0.005);
+          END LOOP;
+        END $$; COMMIT""";
+
+    String cost =
+        cost(
+            key -> {
+              Connection holder =
+                  Futures.getUnchecked(
+                      site.inBackground(() -> site.lock("SELECT FROM notes FOR UPDATE")));
+              Future<?> held =
+                  site.inBackground(
+                      () -> {
+                        try (holder) {
+                          return Site.run(holder, holdOn);
+                        }
+                      });
+              assertThat(site.batch("ads", UPSERT, List.of(0, 1))).containsExactly(1, 1);
+              Futures.getUnchecked(held);
+            });
+
+    assertThat(cost).isEqualTo("1 1");
   }
 
   /** The cheaper of the last two runs, since the guard reads the server's clock now and then. */

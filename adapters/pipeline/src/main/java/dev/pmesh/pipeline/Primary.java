@@ -1,5 +1,6 @@
 package dev.pmesh.pipeline;
 
+import dev.pmesh.jdbc.internal.guard.plan.WriteSql;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Login;
 import java.net.ConnectException;
@@ -26,9 +27,6 @@ final class Primary {
   private static final int IDLE_TICKS = 60_000 / TICK_MILLIS;
   private static final int MAX_MISSES = 3;
   private static final int REST_MILLIS = 10_000;
-
-  /** A statement that waits for a lock holds up its pipe, so it soon goes to the pool instead. */
-  private static final String LOCK_TIMEOUT = "50ms";
 
   /** Another schema or run, a standby, and a primary that has no lease. */
   private static final Set<String> DOUBTS = Set.of(Database.STALE, "25006", "57P03");
@@ -198,7 +196,8 @@ final class Primary {
       Login found = source.logIn(login);
       login = found;
       Map<String, String> settings = new HashMap<>(found.settings());
-      settings.put("lock_timeout", LOCK_TIMEOUT);
+      // A statement that waits for a lock holds up its pipe, so it soon goes to the pool instead.
+      settings.put("lock_timeout", WriteSql.PATIENCE);
       List<InetSocketAddress> others = new ArrayList<>(dialer.servers());
       others.remove(found.server());
       Route next =

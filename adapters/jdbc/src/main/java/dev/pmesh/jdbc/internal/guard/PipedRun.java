@@ -16,10 +16,8 @@ import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
 import dev.pmesh.jdbc.internal.guard.plan.Step.Phase;
 import dev.pmesh.jdbc.internal.guard.plan.Steps;
 import dev.pmesh.jdbc.internal.guard.plan.Steps.Way;
-import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
-import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.List;
@@ -42,7 +40,6 @@ public final class PipedRun {
   private final Plan plan;
   private final Database.Current current;
   private final List<@Nullable Object> values;
-  private final ServerClock clock;
   private final Zone zone;
   private final GivenValues given = new GivenValues();
   private final @Nullable SelfCommit commit;
@@ -60,7 +57,6 @@ public final class PipedRun {
     this.plan = steps.plan();
     this.current = current;
     this.values = values;
-    this.clock = database.clock();
     this.zone = guard.gate().zone();
     run = new Run(null, plans, database, guard.service().about(steps.attribution()), given, steps);
     run.perform(Phase.BEFORE);
@@ -178,12 +174,6 @@ public final class PipedRun {
     }
     SQLException error =
         new SQLException("", mayBeCrash(sqlState) ? Queries.OUTCOME_UNKNOWN : sqlState);
-    if (Stop.of(error) == Stop.LATE) {
-      // Without its sample of the server's clock, no write would be piped.
-      commit.metNoRow();
-      clock.doubt();
-      return true;
-    }
     commit.failed(error);
     if (!Deadline.isOutcomeUnknown(error)) {
       return true;

@@ -157,7 +157,7 @@ final class Run {
 
   /** Call after the steps before a write. Null if it must run in a transaction after all. */
   @Nullable SelfCommit beginSelfCommit() throws SQLException {
-    if (!database.clock().hasSample()) {
+    if (session != null || !database.clock().hasSample()) {
       session().serverClock();
     }
     return SelfCommit.begin(gate, database, write(), marked, steps.policy());

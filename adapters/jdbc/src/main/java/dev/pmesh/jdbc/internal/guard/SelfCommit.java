@@ -155,7 +155,7 @@ final class SelfCommit {
     over = true;
     Deadline.close(List.of(transfer), Deadline.isOutcomeUnknown(error) ? LINGER.toNanos() : 0);
     if (Stop.of(error) == Stop.LATE) {
-      database.clock().forget();
+      database.clock().doubt();
       return true;
     }
     return GIVES_WAY.contains(String.valueOf(error.getSQLState()));

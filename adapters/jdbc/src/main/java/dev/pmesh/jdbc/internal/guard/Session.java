@@ -561,7 +561,7 @@ final class Session {
     if (stop == Stop.STALE) {
       database().refresh(plans.schema());
     } else if (stop == Stop.LATE) {
-      database().clock().forget();
+      database().clock().doubt();
     }
     return stop;
   }

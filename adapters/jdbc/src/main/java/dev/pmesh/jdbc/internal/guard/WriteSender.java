@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import static dev.pmesh.jdbc.internal.guard.plan.BatchArrays.PORTION;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -9,11 +10,11 @@ import dev.pmesh.jdbc.internal.guard.plan.BatchArrays;
 import dev.pmesh.jdbc.internal.guard.plan.Entry;
 import dev.pmesh.jdbc.internal.guard.plan.Leftovers;
 import dev.pmesh.jdbc.internal.guard.plan.Parameters;
-import dev.pmesh.jdbc.internal.guard.plan.Planner;
 import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
 import dev.pmesh.jdbc.internal.guard.plan.Step.Phase;
 import dev.pmesh.jdbc.internal.guard.plan.Steps;
 import dev.pmesh.jdbc.internal.guard.plan.Steps.Way;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.jdbc.internal.guard.plan.WritePlan;
 import dev.pmesh.jdbc.internal.guard.plan.WriteSql;
 import dev.pmesh.jdbc.internal.guard.plan.WriteSql.Form;
@@ -43,9 +44,6 @@ import org.jspecify.annotations.Nullable;
 final class WriteSender {
   /** Fewer entries gain nothing by being combined under a savepoint. */
   private static final int FEW = 8;
-
-  /** So many entries of up to 1 KB fit into one statement. */
-  private static final int PORTION = 4000;
 
   private static final Sql SET_LABEL = Sql.of("SELECT set_config('pmesh.label', ?, true)", -1);
 
@@ -122,6 +120,9 @@ final class WriteSender {
     try {
       rows = runner.commitImpatiently(plan.sql().in(form), steps.values(), own).getResultSet();
     } catch (SQLException e) {
+      if (arrays != null && Stop.of(e) == Stop.LATE) {
+        plan.arrays().noteLate(counts.length);
+      }
       if (commit.failed(e) || (arrays != null && givesWayAfter(e))) {
         return false;
       }
@@ -211,7 +212,7 @@ final class WriteSender {
     // The server keeps track of few savepoints, so beyond the first only large batches get one.
     boolean pays =
         !transaction.isCallers()
-            || portion.size() >= Planner.LARGE_BATCH
+            || portion.size() >= BatchArrays.LARGE
             || (portion.size() >= FEW && transaction.takeSavepoint());
     BatchArrays arrays = combines && pays ? arrays(portion) : null;
     if (arrays == null) {

@@ -66,9 +66,9 @@ public final class ServerClock {
     return known != null && HolderClock.nanos() - known.localNanos <= nanos;
   }
 
-  /** Reads the server's clock, unless that was done lately. */
+  /** Reads the server's clock, unless that was done lately and is not in doubt. */
   public ServerClock sampled(Connection connection) throws SQLException {
-    if (!hasSample()) {
+    if (doubted || !hasSample()) {
       note(
           Queries.list(connection, NOW, row -> new Time(row.getDouble(1), row.getDouble(2)))
               .get(0));
@@ -87,7 +87,7 @@ public final class ServerClock {
         : known.server.plus((deadlineNanos - known.localNanos) / 1e9 - DRIFT_SECONDS);
   }
 
-  /** Call when the server or its clock may have changed. */
+  /** Call when the server may have changed. */
   public void forget() {
     sample = null;
   }

@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * If the entries' labels or members differ, two more arrays follow with those.
  */
 public record BatchArrays(Shape shape, List<Object[]> arrays) {
+  /** So many entries of up to 1 KB fit into one statement. */
+  public static final int PORTION = 4000;
+
+  /** From so many entries on, a batch's own work outweighs that of a transaction around it. */
+  public static final int LARGE = 200;
+
   private static final String ENTRY = "pmesh_entry";
 
   /** The arrays are copied whole, by the driver and by the server. */
@@ -99,6 +105,9 @@ public record BatchArrays(Shape shape, List<Object[]> arrays) {
 
     private static final int MAX_DEBT = 64;
 
+    /** Batches that are too slow for their deadline try it about once in a hundred times. */
+    private static final int RECOVERY = 10;
+
     /** By the types of the arrays, as the server has told them. */
     public final Map<List<ArrayType>, Map<Integer, String>> casts = new ConcurrentHashMap<>();
 
@@ -108,6 +117,7 @@ public record BatchArrays(Shape shape, List<Object[]> arrays) {
     // These are mere hints, so races do no harm.
     private int debt;
     private int rest;
+    private int mostInTime = PORTION;
 
     Maker(WritePlan plan) {
       Relation table = plan.write().table();
@@ -183,6 +193,16 @@ public record BatchArrays(Shape shape, List<Object[]> arrays) {
 
     public void noteHit() {
       debt = Math.max(0, debt - 1);
+      mostInTime = Math.min(mostInTime + RECOVERY, PORTION);
+    }
+
+    /** Whether so many entries are likely to meet the deadline of a write that commits by itself. */
+    boolean endsInTime(int entries) {
+      return entries <= mostInTime;
+    }
+
+    public void noteLate(int entries) {
+      mostInTime = Math.max(LARGE, Math.min(mostInTime, entries / 2));
     }
 
     private static int length(@Nullable Object value) {

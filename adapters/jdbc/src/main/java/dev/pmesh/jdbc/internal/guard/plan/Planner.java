@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * records no verdict, and it is the only place that decides which duties a statement has.
  */
 public final class Planner {
-  /** A batch of so many entries could outlast the deadline of a write that commits by itself. */
-  public static final int LARGE_BATCH = 200;
-
   private static final Set<String> WRITES = Set.of("insert", "update", "delete", "merge");
 
   private final Plan plan;
@@ -34,7 +31,7 @@ public final class Planner {
   private final Set<Step> duties = EnumSet.noneOf(Step.class);
   private List<Entry> entries;
   private boolean streamed;
-  private WriteSql.Form form = WriteSql.Form.PLAIN;
+  private WriteSql.Form form;
 
   private Planner(Plan plan, List<Entry> entries, Policy policy, Mode mode) throws SQLException {
     this.plan = plan;
@@ -42,6 +39,7 @@ public final class Planner {
     this.entries = entries;
     this.policy = policy;
     this.mode = mode;
+    this.form = mode.commits() == Commits.PIPE ? WriteSql.Form.PIPED : WriteSql.Form.PLAIN;
     requireSupported();
     this.sources = plan.footprint().sources(policy);
   }
@@ -209,7 +207,7 @@ public final class Planner {
         && !write.wastesSequence()
         && !write.table().defers()
         && (entries.size() == 1
-            || (entries.size() < LARGE_BATCH && write.table().neighbours().isEmpty()));
+            || (write.arrays().endsInTime(entries.size()) && write.table().neighbours().isEmpty()));
   }
 
   private void when(boolean due, Step... steps) {

@@ -33,8 +33,15 @@ public final class WriteSql {
   /** For a lock, in milliseconds. Long enough for another write of that row to be committed. */
   public static final String PATIENCE = "50";
 
-  private static final String IMPATIENT =
-      "set_config('lock_timeout', '" + PATIENCE + "', true) IS NOT NULL";
+  /**
+   * A batch waits its turn behind other batches. Giving way would throw its work away, and have it
+   * hold its rows over a round trip, just when they are in demand. This is still less than the time
+   * after which the server looks for a deadlock.
+   */
+  private static final String BATCH_PATIENCE = "600";
+
+  private static final String LIMIT_WAITS = "set_config('lock_timeout', '%s', true) IS NOT NULL";
+  private static final String IMPATIENT = LIMIT_WAITS.formatted(PATIENCE);
   private static final Sql LABEL_AS_SET = Sql.of("nullif(current_setting('pmesh.label'), '')");
 
   /** See {@code pmesh.on_last_step}. */
@@ -71,21 +78,27 @@ public final class WriteSql {
    * @param keyBytes the room for its {@link WrittenKeys}: 0 for any, and -1 if none are wanted
    * @param spared if it marks the updated rows of all members but one, the column that names them
    * @param arrays if it runs for a whole batch, the shape of that
+   * @param piped whether its session has the {@link #PATIENCE} of a write that commits by itself
    */
   public record Form(
-      Sent sent, long keyBytes, @Nullable Whose spared, BatchArrays.@Nullable Shape arrays) {
-    static final Form PLAIN = new Form(Sent.IN_TRANSACTION, -1, null, null);
+      Sent sent,
+      long keyBytes,
+      @Nullable Whose spared,
+      BatchArrays.@Nullable Shape arrays,
+      boolean piped) {
+    static final Form PLAIN = new Form(Sent.IN_TRANSACTION, -1, null, null, false);
+    static final Form PIPED = new Form(Sent.IN_TRANSACTION, -1, null, null, true);
 
     Form withKeys(long bytes) {
-      return new Form(sent, bytes, spared, arrays);
+      return new Form(sent, bytes, spared, arrays, piped);
     }
 
     Form sparing(Whose whose) {
-      return new Form(sent, keyBytes, whose, arrays);
+      return new Form(sent, keyBytes, whose, arrays, piped);
     }
 
     public Form as(Sent way, @Nullable BatchArrays batch) {
-      return new Form(way, keyBytes, spared, batch == null ? null : batch.shape());
+      return new Form(way, keyBytes, spared, batch == null ? null : batch.shape(), piped);
     }
 
     public boolean hasKeys() {
@@ -156,7 +169,8 @@ public final class WriteSql {
         Sql.concat("WITH w (label) AS (", statement, ") SELECT n, ", labels, ", " + position),
         Sql.concat(" FROM (SELECT count(*) n, " + allKeys(form) + " keys, ", allLabels()),
         // The server tests this once, before the write begins.
-        " AS label FROM w" + (form.commits() ? " WHERE (SELECT " + IMPATIENT + ")" : ""),
+        " AS label FROM w",
+        form.commits() ? " WHERE (SELECT " + LIMIT_WAITS.formatted(BATCH_PATIENCE) + ")" : "",
         ") written");
   }
 
@@ -193,7 +207,7 @@ public final class WriteSql {
 
   private Sql statement(Form form, Sql label) {
     BatchArrays.Shape arrays = form.arrays;
-    boolean impatient = form.commits() && arrays == null;
+    boolean impatient = form.commits() && arrays == null && !form.piped;
     Sql unchecked =
         impatient && plan.inserts()
             ? Sql.concat("CASE WHEN " + IMPATIENT + " THEN ", label, " END")
