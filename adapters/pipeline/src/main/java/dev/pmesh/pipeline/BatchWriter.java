@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes batches of rows by one statement, whose first parameter is the row's key. A key's rows are
  * written in the order in which their batches were sent. Batches that have to wait then share a
- * statement if they have the same categories and it reads nothing, so a slow database gets fewer
- * and larger writes.
+ * statement if it reads nothing, so a slow database gets fewer and larger writes.
  *
  * <p>A row has the categories of its batch, and the members of the zones that added and sent it. A
  * batch is not atomic: one that fails may have been written in part.
@@ -145,11 +144,15 @@ public final class BatchWriter {
     }
   }
 
-  /** The statement's zone has no members, who would else be in every row. */
+  private static boolean areMixed(List<Group> groups) {
+    return groups.stream().anyMatch(it -> !it.categories().equals(groups.get(0).categories()));
+  }
+
+  /** The statement's zone has only what is to be in every row. */
   private static Zone open(Gate gate, List<Group> groups) {
     Zone first = groups.get(0).zone();
     Zone zone = gate.open(Label.PUBLIC, ORIGIN, first.id());
-    Label categories = groups.get(0).categories();
+    Label categories = areMixed(groups) ? Label.PUBLIC : groups.get(0).categories();
     for (AuditEvent.Entry rise : first.trail()) {
       Label part = rise.label().apartFromConsent();
       if (categories.covers(part)) {
@@ -165,8 +168,20 @@ public final class BatchWriter {
           }
           return any;
         };
-    zone.belongTo(groups.size() > 1 ? (SharedBatch) senders::divide : senders);
+    zone.belongTo(groups.size() > 1 ? new Shared(senders, groups) : senders);
     return zone;
+  }
+
+  private record Shared(Divisible senders, List<Group> groups) implements SharedBatch {
+    @Override
+    public boolean divide() {
+      return senders.divide();
+    }
+
+    @Override
+    public void gave(Label sources) {
+      groups.forEach(group -> group.gave(sources));
+    }
   }
 
   private boolean execute(
@@ -214,7 +229,7 @@ public final class BatchWriter {
     Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     if (failure == null || isWithheld(failure)) {
       List<Group> written = queue.written(rows);
-      Label learnt = zone == null ? Label.PUBLIC : zone.learnt();
+      Label learnt = zone == null ? Label.PUBLIC : outcome(zone, groups);
       groups.forEach(group -> group.gain(learnt));
       writeNext();
       written.forEach(group -> group.succeed(learnt));
@@ -225,7 +240,7 @@ public final class BatchWriter {
       groups.forEach(group -> group.fail(Label.PUBLIC, Failures.unknown(error.getSQLState())));
       waiting.forEach(group -> group.fail(Label.PUBLIC, Failures.late()));
     } else if (groups.size() > 1) {
-      queue.retryApart(rows);
+      queue.retryApart(rows, areMixed(groups));
       writeNext();
     } else {
       queue.drop(rows);
@@ -237,6 +252,15 @@ public final class BatchWriter {
     if (zone != null) {
       zone.end();
     }
+  }
+
+  /** What a statement that has succeeded tells its senders. A shared one has read nothing. */
+  private static Label outcome(Zone zone, List<Group> groups) {
+    if (groups.size() > 1) {
+      return Label.PUBLIC.about(zone.learnt().subjects());
+    }
+    groups.get(0).gave(zone.label().apartFromConsent());
+    return zone.learnt();
   }
 
   /** The rows stand, and a writer gives no counts anyway. */

@@ -2,6 +2,7 @@ package dev.pmesh.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import java.nio.ByteBuffer;
@@ -39,6 +40,13 @@ final class WriteQueue {
     this.rowsAStatement = rowsAStatement;
   }
 
+  /** The batches with which one may share a statement. */
+  private enum Company {
+    ANY,
+    SAME_CATEGORIES,
+    NONE
+  }
+
   /** One row. */
   static final class Entry {
     final List<@Nullable Object> values;
@@ -57,7 +65,7 @@ final class WriteQueue {
     }
 
     Label label() {
-      return added.join(group().sent);
+      return added.join(group().sent).join(group().categories);
     }
   }
 
@@ -72,8 +80,8 @@ final class WriteQueue {
     private final Label categories;
     private int unwritten;
 
-    /** Set once a statement that it shared has failed. */
-    private boolean apart;
+    /** It narrows each time that a statement which it shared has failed. */
+    private Company company = Company.ANY;
 
     private boolean over;
 
@@ -119,6 +127,11 @@ final class WriteQueue {
       }
     }
 
+    /** See {@code SharedBatch#gave}. */
+    void gave(Label sources) {
+      zone().joinHeld(sources, ORIGIN);
+    }
+
     @SuppressWarnings("NullAway") // Void has no other value.
     void succeed(Label learnt) {
       gain(learnt);
@@ -138,8 +151,15 @@ final class WriteQueue {
       }
     }
 
+    private void narrowTo(Company fewer) {
+      company = Comparators.max(company, fewer);
+    }
+
     private boolean sharesWith(Group other) {
-      return this == other || (!apart && !other.apart && categories.equals(other.categories));
+      return this == other
+          || (company == other.company
+              && (company == Company.ANY
+                  || (company == Company.SAME_CATEGORIES && categories.equals(other.categories))));
     }
   }
 
@@ -197,10 +217,13 @@ final class WriteQueue {
     return complete;
   }
 
-  /** Has each batch among these rows find out by itself whether it was to blame. */
-  synchronized void retryApart(List<Entry> rows) {
+  /**
+   * Has the batches among these rows find out which was to blame: first by their categories, if
+   * those differ, and then each by itself.
+   */
+  synchronized void retryApart(List<Entry> rows, boolean mixed) {
     release(rows);
-    rows.forEach(row -> row.group().apart = true);
+    rows.forEach(row -> row.group().narrowTo(mixed ? Company.SAME_CATEGORIES : Company.NONE));
     waiting.addAll(0, rows.stream().filter(row -> !row.group().over).toList());
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
@@ -10,6 +11,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.pipeline.BatchWriter;
+import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches that wait for a database go together, and each fares as it would have alone. */
 class BatchWriterTest extends OnDatabase {
@@ -41,7 +45,7 @@ class BatchWriterTest extends OnDatabase {
   }
 
   private CompletableFuture<Answer> send(
-      BatchWriter writer, List<String> label, String body, long... ids) {
+      BatchWriter writer, List<String> label, Object body, long... ids) {
     return clients.in(
         "app",
         label,
@@ -133,6 +137,68 @@ class BatchWriterTest extends OnDatabase {
     assertBlocked(() -> site.ask("ads", "SELECT body FROM notes WHERE id = 2"));
     assertThat(site.ask("ads", "SELECT body FROM notes WHERE id = 3").rows())
         .containsExactly("rain");
+    assertThat(site.admin("SELECT DISTINCT xmin::text FROM notes WHERE id > 0")).hasSize(1);
+  }
+
+  /** In a table that has purposes. No array can hold a value that is a text or else a number. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachRowOfASharedStatementIsLabelledAsItWouldBeAlone(boolean inArrays) throws Exception {
+    List<List<String>> labels =
+        List.of(List.of(), List.of("clicks"), List.of("location"), List.of("clicks", "profile"));
+    BatchWriter picks = clients.of("app").newWriter(PICK);
+    site.write("INSERT INTO ads_picks (id) VALUES (10), (11), (12), (13)", "profile");
+    List<CompletableFuture<Answer>> all = new ArrayList<>();
+    try (AutoCloseable stalled = stall(picks)) {
+      for (int i = 0; i < labels.size(); i++) {
+        all.add(send(picks, labels.get(i), inArrays || i > 0 ? "new" : 7, i, 10 + i));
+      }
+    }
+    for (int i = 0; i < labels.size(); i++) {
+      assertThat(all.get(i).get().label()).hasSameElementsAs(labels.get(i));
+      assertThat(site.labelOf("ads_picks", i)).containsExactlyInAnyOrderElementsOf(labels.get(i));
+      assertThat(site.labelOf("ads_picks", 10 + i))
+          .hasSameElementsAs(Iterables.concat(labels.get(i), List.of("profile")));
+    }
+  }
+
+  @Test
+  void sendersWhoMayNotMeetAreNotBlockedAndOneWhoIsForbiddenIsAlone() throws Exception {
+    site.mesh.apply("combinations:\n  - {all_of: [clicks, location], deny: [ads]}\n" + Site.POLICY);
+    BatchWriter picks = clients.of("app").newWriter(PICK);
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(picks)) {
+      all =
+          List.of(
+              send(picks, List.of("clicks"), "a", 1),
+              send(picks, List.of("location"), "b", 2),
+              send(picks, List.of("religion"), "c", 3),
+              send(picks, List.of("clicks"), "d", 4));
+    }
+    assertThat(all.get(0).get().label()).containsExactly("clicks");
+    assertThat(all.get(1).get().label()).containsExactly("location");
+    assertThat(Clients.failureOf(all.get(2))).isInstanceOf(BlockedException.class);
+    all.get(3).get();
+
+    assertThat(
+            site.admin(
+                "SELECT string_agg(body, '' ORDER BY id) FROM ads_picks WHERE id > 0"
+                    + " GROUP BY xmin::text ORDER BY 1"))
+        .containsExactly("ad", "b");
+    assertThat(site.mesh.audit()).filteredOn(it -> it.kind() == AuditEvent.Kind.BLOCK).hasSize(1);
+  }
+
+  @Test
+  void aSenderGainsTheSourceOfTheColumnThatItFills() throws Exception {
+    BatchWriter faiths =
+        clients.of("app").newWriter("INSERT INTO members (id, faith) VALUES (?, ?)");
+    assertThat(send(faiths, List.of(), "sikh", 10).get().label()).contains("religion");
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(faiths)) {
+      all = List.of(send(faiths, List.of("clicks"), "a", 11), send(faiths, List.of(), "b", 12));
+    }
+    assertThat(all.get(0).get().label()).containsOnly("profile", "religion", "clicks");
+    assertThat(all.get(1).get().label()).containsOnly("profile", "religion");
   }
 
   @Test

@@ -7,12 +7,12 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Roles;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.pipeline.BatchWriter;
 import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
+import dev.pmesh.stores.Ports;
+import dev.pmesh.stores.postgres.PostgresNode;
 import dev.pmesh.testkit.TestMesh;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -186,7 +186,12 @@ public final class BusyShard {
   private void offer(long now) {
     // Zipf's law with an exponent of a half.
     long[] keys =
-        random.doubles().mapToLong(u -> (long) (u * u * ROWS)).distinct().limit(ROWS_A_BATCH).toArray();
+        random
+            .doubles()
+            .mapToLong(u -> (long) (u * u * ROWS))
+            .distinct()
+            .limit(ROWS_A_BATCH)
+            .toArray();
     open.incrementAndGet();
     send(new Due(writers.get(random.nextInt(WRITERS)), keys, now));
   }

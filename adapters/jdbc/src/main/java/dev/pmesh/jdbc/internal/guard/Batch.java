@@ -74,8 +74,9 @@ final class Batch {
   }
 
   /**
-   * The entries stand or fall together, so each has the categories of all. But one zone's members
-   * do not go into the rows of another's entry, nor come with the counts to the zone that runs it.
+   * The entries stand or fall together, so each has the categories of all, unless they are of a
+   * {@link SharedBatch}, whose senders each try again after a failure. But one zone's members do
+   * not go into the rows of another's entry, nor come with the counts to the zone that runs it.
    */
   private long[] runAll() throws SQLException {
     Readers readers = session.readers();
@@ -84,16 +85,25 @@ final class Batch {
     List<Label> foreign = entries.stream().map(it -> readers.ofOthers(it.values, it.zone)).toList();
     Subjects own = zone.learnt().subjects().join(session.transaction().settings().subjects());
     List<Entry> each = new ArrayList<>(entries.size());
+    List<Label> categories = new ArrayList<>(entries.size());
     Label added = Label.PUBLIC;
     for (Added entry : entries) {
       Label others = foreign.get(each.size());
+      categories.add(entry.label.apartFromConsent().join(others.apartFromConsent()));
       each.add(new Entry(entry.values, own.join(entry.members).join(others.subjects())));
       added = added.join(entry.label).join(others);
+    }
+    SharedBatch senders = zone.owner() instanceof SharedBatch owner ? owner : null;
+    boolean shared = senders != null;
+    if (shared && !categories.stream().allMatch(categories.get(0)::equals)) {
+      Label common = zone.label().apartFromConsent();
+      for (int i = 0; i < each.size(); i++) {
+        each.set(i, each.get(i).with(categories.get(i).join(common)));
+      }
     }
     Readers.joinWritten(zone, added, ORIGIN);
     Optional<long[]> counts = Optional.empty();
     String first = texts.get(0);
-    boolean shared = zone.owner() instanceof SharedBatch;
     try {
       counts = texts.stream().allMatch(first::equals) ? session.batch(first, each, shared) : counts;
     } catch (SQLException e) {
@@ -101,6 +111,9 @@ final class Batch {
         throw e;
       }
     } finally {
+      if (senders != null) {
+        senders.gave(session.given().sources().apartFromConsent());
+      }
       if (counts.isEmpty()) {
         // An error may quote any entry, and one by one each may read another's rows.
         zone.join(added, ORIGIN);

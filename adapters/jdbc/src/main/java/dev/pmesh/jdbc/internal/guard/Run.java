@@ -39,7 +39,9 @@ import dev.pmesh.sql.Change;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,12 @@ final class Run {
   private Label marked = Label.PUBLIC;
   private boolean marksAll;
 
+  /** If the entries have senders' categories of their own, the label to write for each of those. */
+  private Map<Label, Label> bySender = Map.of();
+
+  /** What every entry's label has. */
+  private Label least = Label.PUBLIC;
+
   /** The last answer, what each of its rows holds at least, and the check of its result. */
   private Answer answer;
 
@@ -118,10 +126,11 @@ final class Run {
   /** The first two of the guard's parameters: an entry's label, and the member whom it spares. */
   Object[] own(Entry entry) {
     Strangers strangers = entry.strangers();
-    return new Object[] {
-      StoredLabel.text(marksAll || strangers.all() ? marked : label),
-      strangers.some() ? strangers.spared() : null
-    };
+    Label own = marksAll || strangers.all() ? marked : label;
+    if (entry.categories() != null) {
+      own = requireNonNull(bySender.get(entry.categories())).about(own.subjects());
+    }
+    return new Object[] {StoredLabel.text(own), strangers.some() ? strangers.spared() : null};
   }
 
   void perform(Phase phase) throws SQLException {
@@ -139,7 +148,7 @@ final class Run {
 
   private void judge(Answer next, boolean committed) throws SQLException {
     answer = next;
-    held = steps.entries().size() == 1 ? marked : label;
+    held = steps.entries().size() == 1 ? marked : least;
     for (Step step : steps.duties()) {
       if (step.phase == Phase.ANSWER && (!committed || step.alone == Alone.AFTERWARDS)) {
         perform(step);
@@ -165,7 +174,8 @@ final class Run {
 
   /** Call once such a write has committed rows. */
   void committed(SelfCommit commit, Answer rows, @Nullable String position) throws SQLException {
-    commit.committed(rows.written(), position, () -> judge(rows, true));
+    commit.committed(
+        bySender.isEmpty() ? marked : least, rows.written(), position, () -> judge(rows, true));
   }
 
   /** Call once it has met no row, with a probe's labels, unless it then has to give way. */
@@ -267,6 +277,9 @@ final class Run {
     TableChecks table = checks();
     Label sent = gate.zone().label();
     uncounted = sent;
+    if (steps.entries().get(0).categories() != null) {
+      labelBySender(sent);
+    }
     if (!table.maySend(sent)) {
       session();
       sent = table.send();
@@ -275,6 +288,7 @@ final class Run {
     Policy policy = gate.policy();
     label = write().labelFrom(policy, sent.join(read));
     marked = label;
+    least = bySender.isEmpty() ? label : write().labelFrom(policy, Label.PUBLIC);
     Label whole = write().held(policy, label);
     if (!table.mayHold(policy, whole)) {
       Footprint footprint = plan.footprint();
@@ -284,6 +298,26 @@ final class Run {
       parts.add(new AuditEvent.Entry(origin, label));
       parts.add(new AuditEvent.Entry(write().table().name(), whole));
       table.requireHeld(whole, origin, parts);
+    }
+  }
+
+  /**
+   * The checks go by the label of all senders together. If that is forbidden each one's may not be,
+   * so no block is recorded.
+   */
+  private void labelBySender(Label sent) throws SQLException {
+    Policy policy = gate.policy();
+    bySender = new HashMap<>();
+    for (Entry entry : steps.entries()) {
+      Label own = requireNonNull(entry.categories());
+      if (!bySender.containsKey(own)) {
+        bySender.put(own, write().labelFrom(policy, own));
+      }
+    }
+    if (!Label.joinAll(List.copyOf(bySender.keySet())).covers(sent.apartFromConsent())
+        || !checks().maySend(sent)
+        || !checks().mayHold(policy, write().held(policy, write().labelFrom(policy, sent)))) {
+      throw Facade.unsupported("this write, for senders of different categories at once");
     }
   }
 
@@ -301,14 +335,23 @@ final class Run {
   private void countFlows() {
     Target store = write().whole().store();
     Origins origins = Origins.of(gate, plan.footprint());
-    if (uncounted != null) {
-      origins.countSent(store, uncounted);
+    if (!bySender.isEmpty()) {
+      bySender.forEach(
+          (sent, written) -> countFlows(origins, store, sent.about(label.subjects()), written));
+    } else {
+      countFlows(origins, store, uncounted, label);
+    }
+  }
+
+  private void countFlows(Origins origins, Target store, @Nullable Label sent, Label written) {
+    if (sent != null) {
+      origins.countSent(store, sent);
     }
     if (copied != null) {
       copied.countInto(store);
     } else if (write().target() >= 0) {
       // A row's new values may still come from its other columns.
-      origins.count(write().target(), store, label);
+      origins.count(write().target(), store, written);
     }
   }
 

@@ -43,7 +43,6 @@ final class SelfCommit {
   private final Origins origins;
   private final Database database;
   private final WritePlan plan;
-  private final Label label;
   private final Transfer transfer;
   private final Ceiling ceiling;
   private final ServerClock.Time deadline;
@@ -54,11 +53,10 @@ final class SelfCommit {
   }
 
   private SelfCommit(
-      Gate gate, Database database, WritePlan plan, Label label, Transfer transfer, Ceiling most) {
+      Gate gate, Database database, WritePlan plan, Transfer transfer, Ceiling most) {
     this.origins = Origins.of(gate, plan.footprint());
     this.database = database;
     this.plan = plan;
-    this.label = label;
     this.transfer = transfer;
     this.ceiling = most;
     long spare = Math.max(0, transfer.leftNanos() - LIFE.toNanos());
@@ -83,7 +81,7 @@ final class SelfCommit {
                 && planned.choices().hasSameErasures(policy.choices())
             ? new TableChecks(gate, plan.whole().store()).beginUpTo(policy, inFlight)
             : null;
-    return transfer == null ? null : new SelfCommit(gate, database, plan, label, transfer, ceiling);
+    return transfer == null ? null : new SelfCommit(gate, database, plan, transfer, ceiling);
   }
 
   static WriteSql.Sent sent(Database database) {
@@ -103,9 +101,10 @@ final class SelfCommit {
   }
 
   /**
-   * Call with the rows' labels once they are committed. A result that is turned down is withheld.
+   * Call once the rows are committed, with what all were given and the labels that they have. A
+   * result that is turned down is withheld.
    */
-  void committed(Collection<String> written, @Nullable String position, Judge result)
+  void committed(Label label, Collection<String> written, @Nullable String position, Judge result)
       throws SQLException {
     over = true;
     database.lastCommit().note(position);

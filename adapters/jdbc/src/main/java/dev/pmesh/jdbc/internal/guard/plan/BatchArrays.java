@@ -171,12 +171,12 @@ public record BatchArrays(Shape shape, List<Object[]> arrays) {
         types.add(type);
         arrays.add(array);
       }
-      Strangers first = entries.get(0).strangers();
-      boolean apart = entries.stream().anyMatch(entry -> !entry.strangers().equals(first));
+      boolean apart = !entries.stream().allMatch(entries.get(0)::isLabelledLike);
       if (apart) {
         types.addAll(List.of(ArrayType.VARCHAR, ArrayType.INT8));
-        arrays.add(entries.stream().map(entry -> own.apply(entry)[0]).toArray(String[]::new));
-        arrays.add(entries.stream().map(entry -> own.apply(entry)[1]).toArray(Long[]::new));
+        List<Object[]> each = entries.stream().map(own).toList();
+        arrays.add(each.stream().map(both -> both[0]).toArray(String[]::new));
+        arrays.add(each.stream().map(both -> both[1]).toArray(Long[]::new));
       }
       return new BatchArrays(new Shape(types, Map.of(), apart), arrays);
     }
@@ -196,7 +196,9 @@ public record BatchArrays(Shape shape, List<Object[]> arrays) {
       mostInTime = Math.min(mostInTime + RECOVERY, PORTION);
     }
 
-    /** Whether so many entries are likely to meet the deadline of a write that commits by itself. */
+    /**
+     * Whether so many entries are likely to meet the deadline of a write that commits by itself.
+     */
     boolean endsInTime(int entries) {
       return entries <= mostInTime;
     }

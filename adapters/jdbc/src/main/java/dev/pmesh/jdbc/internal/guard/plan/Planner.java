@@ -187,7 +187,7 @@ public final class Planner {
     List<Entry> judged = new ArrayList<>(entries.size());
     for (Entry entry : entries) {
       Strangers strangers = Strangers.of(policy, write, entry.values(), entry.members());
-      judged.add(new Entry(entry.values(), entry.members(), strangers));
+      judged.add(entry.with(strangers));
       when(strangers.all() || !write.isRowLocal(), Step.MARK_ROWS);
       form = strangers.some() ? form.sparing(whose) : form;
     }
