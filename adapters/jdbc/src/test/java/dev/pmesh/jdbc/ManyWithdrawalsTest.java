@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Futures;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.internal.store.Forwarding;
 import dev.pmesh.policy.Choice;
@@ -13,13 +14,17 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A statement that bounds its members tells the server only of those, however many refuse. */
+/** A statement tells the server of few members, or of all in few bytes, however many refuse. */
 class ManyWithdrawalsTest extends OnDatabase {
   private static final String POLICY =
       "consent: {ads: opt_out}\nsubjects: {notes: id}\n" + Site.POLICY;
@@ -55,8 +60,73 @@ class ManyWithdrawalsTest extends OnDatabase {
       assertTotals(ads, "id BETWEEN ? AND ?", -5, 20, -5, 20);
       assertTotals(ads, "id BETWEEN 0 AND ?", 0, 300, Long.MAX_VALUE);
       assertTotals(ads, "id = ANY ('{1, +2, 3, NULL}')", 1, 3);
-      assertThat(longestList).isGreaterThan(10_000);
+      assertThat(longestList).isBetween(1, 100);
     }
+  }
+
+  /** Members far apart, who are too many for bits to pay. */
+  private void withdrawFarApart() {
+    site.mesh
+        .chooseAsync(
+            LongStream.range(1, 5000)
+                .mapToObj(n -> Choice.withdraw("" + (n << 32), "ads"))
+                .toList())
+        .join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQueryOfFewRowsIsToldOnlyOfTheirMembers(boolean autoCommit) throws SQLException {
+    withdrawFarApart();
+    site.write("UPDATE notes SET n = id / 10");
+    try (GuardedDataSource source = watched();
+        Connection ads = source.getConnection()) {
+      ads.setAutoCommit(autoCommit);
+      assertTotals(ads, "n = ?", 50, 59, 5);
+      assertTotals(ads, "n IN (SELECT 5 FROM notes WHERE n = 0) AND n < 9", 50, 59);
+      assertTotals(ads, "id % 1000 < 7", -5, 6);
+      assertThat(longestList).isBetween(1, 1000);
+
+      site.write("INSERT INTO notes (id, n) SELECT generate_series(301, 9000), 99");
+      assertTotals(ads, "n = ?", 50, 59, 5);
+      assertThat(longestList).isBetween(1, 1000);
+      assertTotals(ads, "n < 1000", -5, 9000);
+      assertThat(longestList).isGreaterThan(5000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 1"})
+  void membersWhoComeBetweenACensusAndItsQueryAreJudgedToo(boolean autoCommit, int fetchSize)
+      throws Exception {
+    withdrawFarApart();
+    site.write("UPDATE notes SET n = 7 WHERE id IN (1, 2, 3)");
+    AtomicBoolean due = new AtomicBoolean(true);
+    site.watch(
+        "ads",
+        text -> {
+          if (text.contains("% 3") && due.getAndSet(false)) {
+            Futures.getUnchecked(
+                site.inBackground(() -> site.write("UPDATE notes SET n = 7 WHERE id IN (8, 9)")));
+          }
+        });
+    Connection ads = site.connection("ads");
+    ads.setAutoCommit(autoCommit);
+    try (Scope zone = site.enter("ads");
+        Statement query = ads.createStatement()) {
+      query.setFetchSize(fetchSize);
+      String twice = "SELECT id FROM notes WHERE n = 7";
+      assertThat(Site.rows(query.executeQuery(twice + " UNION ALL " + twice)))
+          .containsExactlyInAnyOrder("1", "2", "8", "1", "2", "8");
+    }
+    assertThat(due).isFalse();
+  }
+
+  @Test
+  void anErrorOfTheQuerysOwnIsNotTakenForANewcomer() throws SQLException {
+    withdrawFarApart();
+    assertBlocked(() -> site.ask("ads", SUM + "width_bucket(id, 0, 9, n) = 1"));
+    assertTotals(site.connection("ads"), "id % 1000 < 7", -5, 6);
   }
 
   @Test

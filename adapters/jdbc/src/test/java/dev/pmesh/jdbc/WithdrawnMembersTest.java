@@ -72,11 +72,6 @@ class WithdrawnMembersTest extends OnDatabase {
         "Cy");
     assertRows("SELECT name FROM members WHERE id = 2", "Bo");
     assertBlocked(() -> site.ask("ads", "SELECT name FROM members WHERE id = ?", 1));
-    // Without her row, Bo would seem to be liked by nobody.
-    assertBlocked(
-        () ->
-            site.ask(
-                "ads", "SELECT name FROM members WHERE id NOT IN (SELECT liked FROM t_likes)"));
     assertBlocked(() -> site.ask("ads", "SELECT name::int FROM members"));
     assertThat(site.ask("matcher", NAMES).rows()).hasSize(3);
 

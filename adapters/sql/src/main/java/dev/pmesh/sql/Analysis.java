@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param advisory whether it takes or frees an advisory lock
  * @param readsClock whether it has a literal such as {@code 'now'}, which the server fixes when it
  *     prepares the statement
+ * @param listsRows whether it has rows that come from no table, and could be ids: from VALUES, a
+ *     function in FROM, or an inner SELECT of no table
  * @param extensible whether it is a SELECT whose rows are plain rows of its scans, with no
  *     subquery, grouping, aggregate, window, DISTINCT, set operation or set-returning function, so
  *     that columns can be appended
@@ -48,6 +50,7 @@ public record Analysis(
     boolean skipsLocked,
     boolean advisory,
     boolean readsClock,
+    boolean listsRows,
     boolean extensible,
     boolean oneList,
     boolean keyJoined,
@@ -132,6 +135,7 @@ public record Analysis(
         skipsLocked,
         advisory,
         readsClock,
+        listsRows,
         extensible,
         oneList,
         stillKeyJoined,

@@ -199,6 +199,17 @@ final class MemberSet {
     return places;
   }
 
+  /** The keys that only one of the two has, in no order. It is quick for a near ancestor. */
+  LongStream differences(MemberSet older) {
+    return touchedSince(older).stream()
+        .boxed()
+        .flatMapToLong(
+            place ->
+                LongStream.concat(
+                    Arrays.stream(older.among(Leaves.keys(leaf(place)), false)),
+                    Arrays.stream(among(Leaves.keys(older.leaf(place)), false))));
+  }
+
   /**
    * Writes the leaves at some places.
    *

@@ -7,22 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the members who allow some purposes from those who do not, by their newest choices. */
 public final class Screen {
-  private static final class Listed {
-    final Consent.Standing standing;
-    final long[] members;
-
-    Listed(Consent.Standing standing, long[] members) {
-      this.standing = standing;
-      this.members = members;
-    }
-  }
-
   private final Consent consent;
 
   /** Positions in {@link Consent#asked}. */
   private final int[] needed;
 
-  private @Nullable Listed listed;
+  private @Nullable Admissions admissions;
+  private Consent.@Nullable Standing listedUnder;
 
   Screen(Consent consent, List<Integer> needed) {
     this.consent = consent;
@@ -36,10 +27,7 @@ public final class Screen {
 
   /** Whether the member allows all the purposes. */
   public boolean admits(long member) {
-    return admits(consent.standing(), member);
-  }
-
-  private boolean admits(Consent.Standing standing, long member) {
+    Consent.Standing standing = consent.standing();
     for (int purpose : needed) {
       if (!standing.rolls[purpose].admits(member)) {
         return false;
@@ -54,27 +42,29 @@ public final class Screen {
   }
 
   /**
-   * The members who are not treated {@linkplain #admitsByDefault by default}, in order. It is the
-   * same array until the choices change, so do not write to it. Among those who are turned away, a
-   * number stands for its {@linkplain Members#unpadded padded} ids too.
+   * The members who are not treated {@linkplain #admitsByDefault by default}, in order. Among those
+   * who are turned away, a number stands for its {@linkplain Members#unpadded padded} ids too.
    */
-  public synchronized long[] exceptions() {
+  public long[] exceptions() {
+    return admissions().exceptions();
+  }
+
+  /** The same, packed. It is the same object until the choices change. */
+  public synchronized Admissions admissions() {
     Consent.Standing now = consent.standing();
-    Listed last = listed;
-    if (last == null || last.standing != now) {
-      boolean usual = admitsByDefault();
-      long[] all = candidates(now).flatMapToLong(MemberSet::keys).toArray();
-      Arrays.sort(all);
-      int size = 0;
-      for (long member : all) {
-        if ((size == 0 || all[size - 1] != member) && admits(now, member) != usual) {
-          all[size++] = member;
-        }
-      }
-      last = new Listed(now, Arrays.copyOf(all, size));
-      listed = last;
+    if (admissions == null || listedUnder != now) {
+      admissions = Admissions.of(rolls(now), admissions);
+      listedUnder = now;
     }
-    return last.members;
+    return admissions;
+  }
+
+  List<Choices.Roll> rolls() {
+    return rolls(consent.standing());
+  }
+
+  private List<Choices.Roll> rolls(Consent.Standing standing) {
+    return Arrays.stream(needed).mapToObj(purpose -> standing.rolls[purpose]).toList();
   }
 
   /** No fewer than there are {@link #exceptions}. It lists none of them. */
@@ -93,7 +83,7 @@ public final class Screen {
         return false;
       }
     }
-    return needed.length == 0 || exceptions().length == 0;
+    return needed.length == 0 || admissions().admitsAll();
   }
 
   private Stream<MemberSet> candidates(Consent.Standing now) {

@@ -11,6 +11,8 @@ import dev.pmesh.jdbc.worlds.Scene.Mode;
 import dev.pmesh.jdbc.worlds.Scene.Step;
 import dev.pmesh.testkit.TestMesh;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,9 +31,11 @@ class TwoWorldsOfConsentTest {
 
   private int answered;
   private int narrowed;
+  private int answeredWithNoList;
 
   @Test
-  void adsGetsWhatPlainSqlGivesWithoutThemAndNoRowThatIsFalseWithThem() throws Exception {
+  void adsGetsWhatPlainSqlGivesWithoutThemAndNoRowThatIsFalseOfOneWhomItCouldName()
+      throws Exception {
     try (Campaign campaign = new Campaign();
         TestMesh mesh = TestMesh.start(POLICY, Duration.ofMinutes(10));
         World one = new World(campaign.server, mesh);
@@ -52,17 +56,35 @@ class TwoWorldsOfConsentTest {
             Focus focus = new Focus(table, schema.partner(table), dice.below(7));
             Draft draft = new Draft(dice, schema, campaign.catalogue, focus, dice.percent(60));
             Mode mode = dice.percent(70) ? Mode.AUTO_COMMIT : Mode.READ_COMMITTED;
-            compare(one, other, schema, mode, draft.call(new Queries(draft).query(), 1));
+            Call call = draft.call(new Queries(draft).query(), 1);
+            compare(one, other, schema, mode, call, false);
+            compare(one, other, schema, mode, call.withSql(withListedRows(call.sql())), true);
           }
         }
       }
     }
-    System.out.println(answered + " answered, " + narrowed + " of them with rows left out");
+    System.out.println(
+        answered
+            + " answered, "
+            + narrowed
+            + " of them with rows left out, and "
+            + answeredWithNoList
+            + " with no list");
     assertThat(answered).isGreaterThan(SEEDS * Schema.TABLES * QUERIES_PER_TABLE / 3);
     assertThat(narrowed).isGreaterThan(answered / 10);
+    assertThat(answeredWithNoList).isGreaterThan(answered);
   }
 
-  private void compare(World one, World other, Schema schema, Mode mode, Call call)
+  /** Such rows could name them, so that their own may be left out only where that adds none. */
+  private static String withListedRows(String query) {
+    Matcher with = Pattern.compile("(?i)\\s*WITH( RECURSIVE)? ").matcher(query);
+    String listed = "listed (k) AS (VALUES (2))";
+    return with.lookingAt()
+        ? with.group() + listed + ", " + query.substring(with.end())
+        : "WITH " + listed + " " + query;
+  }
+
+  private void compare(World one, World other, Schema schema, Mode mode, Call call, boolean listed)
       throws Exception {
     Step step = Step.open(new Actor(Client.ADS, mode, ""), call);
     Answer first = one.ask(step.actor(), false, call);
@@ -78,8 +100,12 @@ class TwoWorldsOfConsentTest {
         Oracle.checkAgainstPlain(step, call, first, plain);
       }
       Answer whole = Answer.plain(call, one.twinOperator());
-      if (!call.is(Trait.SUMS_UP)) {
+      if (listed && !call.is(Trait.SUMS_UP)) {
         Oracle.checkPartOf(step, first, whole);
+      }
+      if (!listed) {
+        answeredWithNoList++;
+        return;
       }
       answered++;
       narrowed += whole.lines().equals(first.lines()) ? 0 : 1;

@@ -183,6 +183,7 @@ final class From {
               && ((SqlCall) source)
                   .getOperandList().stream().allMatch(a -> isPlainArray(a, lateral));
       trace.unnestsFields |= unnests && !plain;
+      trace.listsRows |= !plain && !isCalendar(function);
       // A function that gives a composite has more columns than can be told here.
       Input input =
           Input.function(name, given.size() > known.size() ? given : Queries.renamed(known, given));
@@ -195,6 +196,14 @@ final class From {
         Input.derived(
             alias == null ? "" : alias, Queries.renamed(queries.bind(source, visible), given));
     return trace.lineage.note(rows, source, queries, Lineage.IN_SAME_TEXT);
+  }
+
+  /** Whether it is a series whose step is written as an interval, and so one of times. */
+  private boolean isCalendar(Leaf function) {
+    Tokens tokens = outline.template().tokens();
+    int end = tokens.partner(function.span().to());
+    return function.last().equals("generate_series")
+        && (tokens.is(end - 2, "::", "interval") || tokens.is(end - 3, ",", "interval"));
   }
 
   /** Whether it is a column whose elements are of a built-in type, and so have no fields. */

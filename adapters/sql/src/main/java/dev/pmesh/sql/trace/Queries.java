@@ -137,6 +137,7 @@ final class Queries {
   }
 
   private List<String> values(SqlCall values, Scope scope) {
+    trace.listsRows = true;
     for (SqlNode row : values.getOperandList()) {
       expressions.bind(row, scope, Clause.SELECT);
       if (((SqlCall) row).getOperandList().stream().anyMatch(expressions::isStar)) {

@@ -47,6 +47,7 @@ final class Select {
 
   List<String> bind(SqlSelect select, List<SqlNode> order) {
     int start = queries.trace.omissions.next();
+    queries.trace.listsRows |= select.getFrom() == null && !queries.trace.isOutermost();
     scope = scope.with(new From(queries, scope).bind(select.getFrom()));
     List<SqlNode> items = select.getSelectList();
     Leaf first = expressions.function(items.get(0));

@@ -349,6 +349,7 @@ public final class Statements {
         trace.skipsLocked(),
         trace.advisory(),
         tokens.mayReadTheClock(),
+        trace.listsRows,
         extensible,
         oneList,
         keyJoined,

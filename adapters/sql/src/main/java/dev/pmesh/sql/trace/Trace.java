@@ -33,6 +33,9 @@ final class Trace {
   /** Whether a FROM clause has an {@code unnest} that may give more columns than are known. */
   boolean unnestsFields;
 
+  /** See {@link dev.pmesh.sql.Analysis#listsRows}. */
+  boolean listsRows;
+
   /** For the functions in FROM that no star has covered yet. */
   final IdentityHashMap<Input, WidthCheck> widthChecks = new IdentityHashMap<>();
 

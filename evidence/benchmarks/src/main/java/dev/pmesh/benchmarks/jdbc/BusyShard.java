@@ -72,7 +72,7 @@ public final class BusyShard {
   private final AtomicInteger open = new AtomicInteger();
   private final @Nullable Enforcer enforcer;
 
-  private record Due(BatchWriter writer, long[] keys, long at) {}
+  private record Due(BatchWriter writer, List<Long> keys, long at) {}
 
   private BusyShard(@Nullable Enforcer enforcer) {
     this.enforcer = enforcer;
@@ -185,13 +185,14 @@ public final class BusyShard {
 
   private void offer(long now) {
     // Zipf's law with an exponent of a half.
-    long[] keys =
+    List<Long> keys =
         random
             .doubles()
             .mapToLong(u -> (long) (u * u * ROWS))
             .distinct()
             .limit(ROWS_A_BATCH)
-            .toArray();
+            .boxed()
+            .toList();
     open.incrementAndGet();
     send(new Due(writers.get(random.nextInt(WRITERS)), keys, now));
   }

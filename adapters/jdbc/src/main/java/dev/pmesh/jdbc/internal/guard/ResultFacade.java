@@ -4,6 +4,8 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.ResultWithheldException;
+import dev.pmesh.jdbc.internal.guard.plan.Admitted;
+import dev.pmesh.jdbc.internal.guard.plan.Stop;
 import dev.pmesh.sql.Analysis;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
@@ -206,7 +208,8 @@ final class ResultFacade extends Facade {
       if (author != null) {
         author.passResult(session.readers().gate());
       }
-      throw session.explain(e, rows.plan());
+      boolean newcomer = rows.members() != null && Admitted.UNCOUNTED.equals(e.getSQLState());
+      throw session.explain(newcomer ? Stop.INPUT_ROSE.exception() : e, rows.plan());
     } finally {
       runner.fetching.lazySet(false);
     }

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.guard.plan.Admitted;
+import dev.pmesh.jdbc.internal.guard.plan.Census;
 import dev.pmesh.jdbc.internal.guard.plan.ConsentFilter;
 import dev.pmesh.jdbc.internal.guard.plan.Mode;
 import dev.pmesh.jdbc.internal.guard.plan.Parameters;
@@ -19,9 +20,12 @@ import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Sql;
+import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
@@ -38,6 +42,20 @@ final class Screening {
 
   /** And so many keys are cheaper to look up in the choices. */
   private static final int NARROW = 20_000;
+
+  /** A census of a row costs about as much as to send so many bytes of choices. */
+  private static final int ROW_BYTES = 64;
+
+  /** And its round trip as much as so many. */
+  private static final int CENSUS_BYTES = 32 << 10;
+
+  /** The most rows to count: to keep strangers' choices from ending a result, and in any case. */
+  private static final int SOME_ROWS = 20_000;
+
+  private static final int MOST_ROWS = 1 << 21;
+
+  /** For so many runs after a census that was too large, none is taken. */
+  private static final int REST = 7;
 
   private static final int TRIES = 3;
 
@@ -79,7 +97,9 @@ final class Screening {
                 ? rows(outcome).clearance().stored()
                 : session.probe(plan.footprint(), values));
     Subjects everybody = scans.isEmpty() ? null : filter.everybody();
-    if (everybody != null || others.fillACopy(scans)) {
+    if (everybody != null
+        || scans.stream().anyMatch(filter::readsWhole)
+        || others.fillACopy(scans)) {
       session.runner().release();
       return session.run(
           plans, plan, values, filter.ofAllRows(everybody != null ? everybody : Subjects.MIXED));
@@ -92,7 +112,7 @@ final class Screening {
     if (filter.byRows().isEmpty()) {
       return session.run(plans, filter.form(), values, filter.pinned());
     } else if (!screen.isNeeded()) {
-      return attributed(run(filter.vouchedFor(), Subjects.NOBODY));
+      return attributed(run(filter.form(), List.of(filter.vouchedFor()), Subjects.NOBODY));
     }
     Subjects all = screen.subjects();
     boolean unnamed = filter.mayHoldUnnamedMembers();
@@ -106,8 +126,14 @@ final class Screening {
     if (tried != null) {
       return tried.watching(members(tried));
     }
-    Admitted admitted = new Admitted(screen, keys);
-    Outcome outcome = run(admitted.turns(), named ? Subjects.NOBODY : all);
+    Subjects ofRows = named ? Subjects.NOBODY : all;
+    Census census = keys == null ? filter.census() : null;
+    Filtered run = census == null ? null : counted(census, ofRows);
+    if (run == null) {
+      run = run(keys != null ? Admitted.among(keys, screen) : Admitted.all(screen), null, ofRows);
+    }
+    Admitted admitted = run.admitted;
+    Outcome outcome = run.outcome;
     if (unnamed || groups) {
       ResultSet rows = rows(outcome).physical();
       GroupMembers ofGroups = groups ? new GroupMembers(rows, plan.width(), admitted) : null;
@@ -122,12 +148,57 @@ final class Screening {
     return outcome;
   }
 
+  /**
+   * Runs it for the members that a census finds. Null if they are too many for that to pay, or if
+   * another has come in between.
+   */
+  private @Nullable Filtered counted(Census census, Subjects ofRows) throws SQLException {
+    long bytes = Admitted.bytesOfAll(screen);
+    long most = bytes < CENSUS_BYTES ? 0 : Math.min(bytes / ROW_BYTES, MOST_ROWS);
+    most = filter.mayEndAtAnyWithdrawal() ? Math.max(most, SOME_ROWS) : most;
+    if (most == 0 || plan.restFromCensus-- > 0) {
+      return null;
+    }
+    long[] keys = count(census, most);
+    plan.restFromCensus = keys == null ? REST : 0;
+    if (keys == null) {
+      return null;
+    }
+    Runner runner = session.runner();
+    List<Filtered> run = new ArrayList<>(1);
+    session
+        .transaction()
+        .unsaved(
+            () ->
+                runner.attempt(
+                    () -> run.add(run(Admitted.counted(keys, screen), census, ofRows)),
+                    error -> Admitted.UNCOUNTED.equals(error.getSQLState())));
+    // Its later portions could meet a newcomer too late to run it again.
+    if (!run.isEmpty() && (!runner.streams() || hasAll(keys, count(census, most)))) {
+      return run.get(0);
+    }
+    runner.release();
+    return null;
+  }
+
+  private long @Nullable [] count(Census census, long most) throws SQLException {
+    Sql sql = census.query(plan, filter.isExact());
+    ResultSet row = session.runner().run(sql, values, most).getResultSet();
+    Array keys = row.next() ? row.getArray(1) : null;
+    return keys == null ? null : Longs.toArray(Arrays.asList((Long[]) keys.getArray()));
+  }
+
+  private static boolean hasAll(long[] keys, long @Nullable [] others) {
+    return others != null
+        && Arrays.stream(others).allMatch(key -> Arrays.binarySearch(keys, key) >= 0);
+  }
+
   /** Lets the result show whom the server must leave out. Null if it keeps showing more. */
   private @Nullable Outcome withoutTheList() throws SQLException {
     SortedSet<Long> refused = new TreeSet<>();
     for (int tries = 0; tries < TRIES; tries++) {
       int before = refused.size();
-      Outcome outcome = run(new Admitted(Longs.toArray(refused)).turns(), Subjects.NOBODY);
+      Outcome outcome = run(Admitted.allBut(Longs.toArray(refused)), null, Subjects.NOBODY).outcome;
       if (session.runner().streams()) {
         return outcome;
       }
@@ -162,9 +233,17 @@ final class Screening {
     return outcome;
   }
 
-  private Outcome run(long[] keys, Subjects ofRows) throws SQLException {
-    Parameters all = values.withOwn(plan.analysis().parameterCount() + 1, keys);
-    return session.run(plans, filter.form(), all, filter.with(ofRows));
+  private record Filtered(Admitted admitted, Outcome outcome) {}
+
+  private Filtered run(Admitted admitted, @Nullable Census census, Subjects ofRows)
+      throws SQLException {
+    Plan form = filter.form(admitted.kind(), census);
+    return new Filtered(admitted, run(form, admitted.parameters(), ofRows));
+  }
+
+  private Outcome run(Plan form, List<Object> own, Subjects ofRows) throws SQLException {
+    Parameters all = values.withOwn(plan.analysis().parameterCount() + 1, own);
+    return session.run(plans, form, all, filter.with(ofRows));
   }
 
   private RowMembers members(Outcome outcome) throws SQLException {

@@ -1,40 +1,119 @@
 package dev.pmesh.jdbc.internal.guard.plan;
 
+import dev.pmesh.policy.Admissions;
 import dev.pmesh.policy.Screen;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The members whose rows a statement is to see.
- *
- * <p>It lists some keys in order, and admits either those alone or all others.
- */
+/** The members whose rows a statement is to see, as the parameters that tell its server. */
 public final class Admitted {
-  private final long[] listed;
-  private final boolean others;
+  /** The server's error, which few statements have a cause of their own for. See {@link Kind}. */
+  public static final String UNCOUNTED = "2201G";
+
+  /** The driver sends 12 bytes for each number, and a key takes two. */
+  private static final int KEY_BYTES = 24;
+
+  /** What the parameters are. The server finds a key among sorted numbers by a binary search. */
+  public enum Kind {
+    /** The keys at which members turn from admitted to left out, or back. */
+    TURNS,
+    /** The same, then a bit for each of the lowest keys, and then the last of those. */
+    BITS,
+    /**
+     * Numbers of which so many are up to a key, modulo 3: none if a {@link Census} has not met her,
+     * one if she is left out, and two if she is admitted. The first is an error, {@link
+     * #UNCOUNTED}.
+     */
+    COUNTED
+  }
+
+  private final Kind kind;
+  private final List<Object> parameters;
+  private final Predicate<Screen> holdUnder;
 
   /** The last screen that was seen to admit them all, and its choices at the time. */
   private @Nullable Screen screen;
 
   private @Nullable Object edition;
 
-  /** All but some, whose keys are in order. */
-  public Admitted(long[] refused) {
-    this.listed = refused;
-    this.others = true;
+  private Admitted(Kind kind, List<Object> parameters, Predicate<Screen> holdUnder) {
+    this.kind = kind;
+    this.parameters = parameters;
+    this.holdUnder = holdUnder;
   }
 
-  /** Those whom a screen admits: among some keys, or if these are null among all. */
-  public Admitted(Screen screen, long @Nullable [] keys) {
-    this.screen = screen;
-    this.edition = screen.edition();
-    this.others = keys == null && screen.admitsByDefault();
-    this.listed =
-        keys == null ? screen.exceptions() : Arrays.stream(keys).filter(screen::admits).toArray();
+  /** All but some, whose keys are in order. Each row of its result must be checked. */
+  public static Admitted allBut(long[] refused) {
+    return new Admitted(Kind.TURNS, List.of(turns(refused, true)), now -> false);
   }
 
-  /** The places at which keys turn from admitted to left out, or back. */
-  public long[] turns() {
+  /** Those whom a screen admits among some keys, which are in order. */
+  public static Admitted among(long[] keys, Screen screen) {
+    Object edition = screen.edition();
+    long[] admitted = Arrays.stream(keys).filter(screen::admits).toArray();
+    return new Admitted(Kind.TURNS, List.of(turns(admitted, false)), allOf(admitted))
+        .seen(screen, edition);
+  }
+
+  /** The same for the keys of a {@link Census}. */
+  public static Admitted counted(long[] keys, Screen screen) {
+    Object edition = screen.edition();
+    long[] admitted = Arrays.stream(keys).filter(screen::admits).toArray();
+    long[] steps = new long[3 * keys.length];
+    int size = 0;
+    int state = 0;
+    for (int i = 0, next = 0; i < keys.length; i++) {
+      boolean admits = next < admitted.length && admitted[next] == keys[i];
+      next += admits ? 1 : 0;
+      for (; state != (admits ? 2 : 1); state = (state + 1) % 3) {
+        steps[size++] = keys[i];
+      }
+      boolean gap =
+          keys[i] != Long.MAX_VALUE && (i + 1 == keys.length || keys[i + 1] != keys[i] + 1);
+      for (; gap && state != 0; state = (state + 1) % 3) {
+        steps[size++] = keys[i] + 1;
+      }
+    }
+    return new Admitted(Kind.COUNTED, List.of(Arrays.copyOf(steps, size)), allOf(admitted))
+        .seen(screen, edition);
+  }
+
+  /** All whom a screen admits. */
+  public static Admitted all(Screen screen) {
+    Object edition = screen.edition();
+    Admissions all = screen.admissions();
+    long[] turns = turns(all.otherExceptions(), all.admitsByDefault());
+    byte[] bits = all.refusedBits();
+    Admitted admitted =
+        bits.length == 0
+            ? new Admitted(Kind.TURNS, List.of(turns), all::holdUnder)
+            : new Admitted(
+                Kind.BITS,
+                List.of(turns, bits, (long) Byte.SIZE * bits.length - 1),
+                all::holdUnder);
+    return admitted.seen(screen, edition);
+  }
+
+  /** About what {@link #all} sends, in bytes. */
+  public static long bytesOfAll(Screen screen) {
+    Admissions all = screen.admissions();
+    return all.refusedBits().length + (long) KEY_BYTES * all.otherExceptions().length;
+  }
+
+  private static Predicate<Screen> allOf(long[] admitted) {
+    return now -> Arrays.stream(admitted).allMatch(now::admits);
+  }
+
+  private Admitted seen(Screen by, Object under) {
+    screen = by;
+    edition = under;
+    return this;
+  }
+
+  /** For some keys in order, and whether all others are the ones that are admitted. */
+  private static long[] turns(long[] listed, boolean others) {
     long[] turns = new long[2 * listed.length + 1];
     int size = 0;
     if (!others) {
@@ -53,19 +132,24 @@ public final class Admitted {
     return Arrays.copyOf(turns, size);
   }
 
+  public Kind kind() {
+    return kind;
+  }
+
+  public List<Object> parameters() {
+    return parameters;
+  }
+
   /** Whether a screen still admits them all. It looks once for each edition of the choices. */
   public boolean stillPass(Screen now) {
     Object newest = now.edition();
-    if (now == screen && newest.equals(edition)) {
-      return true;
-    } else if (others
-        ? !now.admitsByDefault()
-            || Arrays.stream(now.exceptions()).anyMatch(key -> Arrays.binarySearch(listed, key) < 0)
-        : !Arrays.stream(listed).allMatch(now::admits)) {
-      return false;
+    if (now != screen || !newest.equals(edition)) {
+      if (!holdUnder.test(now)) {
+        return false;
+      }
+      screen = now;
+      edition = newest;
     }
-    screen = now;
-    edition = newest;
     return true;
   }
 }

@@ -12,11 +12,13 @@ import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Scan;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What consent needs of a statement. For a reader that needs it, the rows of members who do not
- * give it are left out wherever that only takes rows away. For any other, the rows say whose they
- * are. What neither can attribute has unknown members, and so is blocked.
+ * give it are left out wherever that only takes rows away, and from all scans of a read that has no
+ * other rows which could name them. For any other, the rows say whose they are. What neither can
+ * attribute has unknown members, and so is blocked.
  */
 public final class ConsentFilter {
   /** Looking more keys up would take longer than a statement should, whatever the list's length. */
@@ -58,6 +61,9 @@ public final class ConsentFilter {
 
   /** Those of {@link #byRows} that are not just tied to another. */
   private final List<Scan> leaders = new ArrayList<>();
+
+  /** Those of them that are not omissible. */
+  private final Set<Integer> whole = new HashSet<>();
 
   public ConsentFilter(Steps steps, Screen screen, Mode mode) throws SQLException {
     this.plan = steps.plan();
@@ -185,16 +191,34 @@ public final class ConsentFilter {
     return all.build().sorted().distinct().toArray();
   }
 
-  /** The statement as it is to run. If it has {@link #byRows}, it takes one more parameter. */
+  /** Null unless it is a query that could run again unnoticed, and may read a little more. */
+  public @Nullable Census census() {
+    return analysis.kind() == Kind.SELECT
+            && !(analysis.locking() || analysis.advisory() || mode.standby() || mode.serializable())
+            && plan.bare().parameters().size() < Limits.PARAMETERS / 4
+        ? Census.of(plan, byRows, parameters)
+        : null;
+  }
+
+  /** Whether the ways to write a number must be told apart. */
+  public boolean isExact() {
+    return byRows.isEmpty() || !screen.admitsByDefault();
+  }
+
   public Plan form() {
+    return form(Admitted.Kind.TURNS, null);
+  }
+
+  /** The statement as it is to run. If it has {@link #byRows}, it takes more parameters. */
+  public Plan form(Admitted.Kind kind, @Nullable Census census) {
+    Census counted = census == null ? Census.NONE : census;
     if (sifted.isEmpty() && byRows.isEmpty()) {
       return plan;
     }
     return plan.in(
         screen.isNeeded()
-            ? new ScreenedForm(
-                byRows, sifted, led, shown, vouched, byRows.isEmpty() || !screen.admitsByDefault())
-            : new ScreenedForm(Map.of(), Map.of(), led, shown, vouched, true));
+            ? new ScreenedForm(byRows, sifted, led, shown, vouched, isExact(), kind, counted)
+            : new ScreenedForm(Map.of(), Map.of(), led, shown, vouched, true, kind, counted));
   }
 
   private void sort() throws SQLException {
@@ -242,20 +266,70 @@ public final class ConsentFilter {
     if (screen.isNeeded() && (query || copies)) {
       open.forEach((scan, whose) -> findLeader(scan, whose, sources));
     }
+    Map<Integer, Whose> others = new TreeMap<>();
+    open.forEach((scan, whose) -> others.put(scan.index(), whose));
     // Rows that matter only beside those of the same member go with them, even under a negation.
-    for (int before = -1; before != byRows.size(); ) {
-      before = byRows.size();
-      open.forEach(
-          (scan, whose) -> {
-            if (!scan.target()
-                && scan.ties().stream().anyMatch(tie -> isToTheSameMember(tie, whose))) {
-              byRows.put(scan.index(), whose);
-            }
-          });
+    addTied(plan, others, byRows);
+    if (screen.isNeeded() && (query || copies) && hasOnlyFilteredRows(sources)) {
+      for (Scan scan : analysis.scans()) {
+        Whose whose = open.get(scan);
+        // A statement that lists members here would take their absence for a fact about them.
+        if (whose != null
+            && !scan.target()
+            && !byRows.containsKey(scan.index())
+            && !listsMembers(scan, whose)) {
+          byRows.put(scan.index(), whose);
+          whole.add(scan.index());
+          leaders.add(scan);
+          addTied(plan, others, byRows);
+        }
+      }
     }
     open.keySet().removeIf(scan -> byRows.containsKey(scan.index()));
     open.forEach(
         (scan, whose) -> known.merge(table(scan.index()), ofPinned(scan, whose), Subjects::join));
+  }
+
+  private static boolean listsMembers(Scan scan, Whose whose) {
+    KeyRange limit = scan.limits().get(whose.column());
+    return limit != null && !(limit.bounds().get(0).values() instanceof KeyRange.Between);
+  }
+
+  /**
+   * Whether no row could name one who is left out, but those that are left out with her. The result
+   * is then that of a database which never had her, whatever it negates or sums up.
+   */
+  private boolean hasOnlyFilteredRows(Footprint.Sources sources) {
+    for (Scan scan : analysis.scans()) {
+      Table table = table(scan.index());
+      boolean written = plan.written().stream().anyMatch(it -> it.table().equals(table));
+      if (!scan.target()
+          && (written
+              || !(sources.whose().containsKey(table) || sources.impersonal().contains(table)))) {
+        return false;
+      }
+    }
+    return !analysis.locking() && !analysis.listsRows();
+  }
+
+  /** Adds those of some scans that are tied to the same member as one of others, in any steps. */
+  static void addTied(Plan plan, Map<Integer, Whose> some, Map<Integer, Whose> others) {
+    for (int before = -1; before != others.size(); ) {
+      before = others.size();
+      some.forEach(
+          (index, whose) -> {
+            Scan scan = plan.analysis().scans().get(index);
+            if (!scan.target()
+                && scan.ties().stream().anyMatch(tie -> isToTheSameMember(tie, whose, others))) {
+              others.put(index, whose);
+            }
+          });
+    }
+  }
+
+  /** Whether leaving out rows of a scan could add to the result, or change its other rows. */
+  public boolean readsWhole(int scan) {
+    return whole.contains(scan);
   }
 
   /** A marked row that cannot be left out takes its own member's other rows along, and no more. */
@@ -285,8 +359,8 @@ public final class ConsentFilter {
     return Whose.subjects(policy, whose.pinned(scan, parameters), Attribution.unnamed(plan, scan));
   }
 
-  private boolean isToTheSameMember(Scan.Tie tie, Whose own) {
-    Whose leader = byRows.get(tie.scan());
+  private static boolean isToTheSameMember(Scan.Tie tie, Whose own, Map<Integer, Whose> leaders) {
+    Whose leader = leaders.get(tie.scan());
     return leader != null
         && tie.column().equals(own.column())
         && tie.leader().equals(leader.column());
@@ -308,6 +382,13 @@ public final class ConsentFilter {
     return analysis.kind() == Kind.SELECT && !byRows.entrySet().stream().allMatch(this::isNamed);
   }
 
+  /** So may one whose groups show values, as opposed to totals. */
+  public boolean mayEndAtAnyWithdrawal() {
+    return mayHoldUnnamedMembers()
+        || shown.keySet().stream()
+            .anyMatch(scan -> analysis.scans().get(scan).place() == Scan.Place.GROUPED);
+  }
+
   public boolean showsGroups() {
     return shown.keySet().stream()
         .map(scan -> analysis.scans().get(scan).place())
@@ -317,8 +398,7 @@ public final class ConsentFilter {
   private boolean isNamed(Map.Entry<Integer, Whose> scan) {
     return shown.containsKey(scan.getKey())
         || analysis.scans().get(scan.getKey()).ties().stream()
-            .anyMatch(
-                tie -> shown.containsKey(tie.scan()) && isToTheSameMember(tie, scan.getValue()));
+            .anyMatch(tie -> isToTheSameMember(tie, scan.getValue(), shown));
   }
 
   /** Whether the server can do without a long list, as the result shows whom it must leave out. */

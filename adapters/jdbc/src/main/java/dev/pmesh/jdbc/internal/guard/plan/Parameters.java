@@ -94,10 +94,12 @@ public final class Parameters {
     return new Parameters(values.clone());
   }
 
-  /** A copy with one more value, which is the guard's. */
-  public Parameters withOwn(int number, long[] keys) {
+  /** A copy with more values from some number on, which are the guard's. */
+  public Parameters withOwn(int number, List<Object> own) {
     Parameters more = copy();
-    more.set(number, new Value("", keys, null, null, Label.PUBLIC));
+    for (int i = 0; i < own.size(); i++) {
+      more.set(number + i, new Value("", own.get(i), null, null, Label.PUBLIC));
+    }
     return more;
   }
 

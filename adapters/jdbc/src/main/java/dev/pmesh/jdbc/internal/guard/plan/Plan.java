@@ -28,6 +28,9 @@ public class Plan {
   final Supplier<List<CopyRecords.Due>> unrecorded =
       Suppliers.memoize(() -> new CopyOnWriteArrayList<>(CopyRecords.of(this)));
 
+  /** A mere hint: how many runs are to go without a {@link Census}, as the last was too large. */
+  public int restFromCensus;
+
   /** A way to rewrite a plan. Equal ones give equal plans. */
   interface Form {
     Plan of(Plan plan);

@@ -13,9 +13,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement in the form that a {@link ConsentFilter} gives it. It takes one parameter after the
- * caller's: sorted keys, below an even number of which a member is admitted. The server finds that
- * by a binary search.
+ * A statement in the form that a {@link ConsentFilter} gives it. After the caller's parameters it
+ * takes those of an {@link Admitted}.
  *
  * @param filtered by scan, where the others are left out
  * @param sifted the scans that leave out the rows with {@link Strangers}' data
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param vouched the pinned scans for which each row then names a member, unless a row of theirs is
  *     marked
  * @param exact false if all ways to write a number are admitted alike
+ * @param census the one that an {@code Admitted} of that kind is from
  */
 public record ScreenedForm(
     Map<Integer, Whose> filtered,
@@ -31,7 +31,9 @@ public record ScreenedForm(
     Map<Integer, Led> led,
     Map<Integer, Whose> shown,
     Map<Integer, Whose> vouched,
-    boolean exact)
+    boolean exact,
+    Admitted.Kind kind,
+    Census census)
     implements Plan.Form {
 
   /** A scan whose rows matter only beside a sifted scan's rows of the same member. */
@@ -80,15 +82,33 @@ public record ScreenedForm(
             ? rest.screen(scan)
             : new Screen(sifted.column(), Sql.of(sieve(scan, sifted)));
       }
-      // The subquery keeps the planner from copying the list.
+      // The planner takes nearly all rows to pass a comparison of this form.
       return new Screen(
           whose.column(),
-          Sql.of(
-              "width_bucket(%s, (SELECT ?::int8[])) %% 2 <> 1%s"
-                  .formatted(
-                      whose.key(scan, form.exact),
-                      sifted != null ? " AND " + sieve(scan, sifted) : ""),
-              plan.analysis().parameterCount() + 1));
+          Sql.concat(
+              refusal(scan, whose.key(scan, form.exact)),
+              " <> 1",
+              sifted != null ? " AND " + sieve(scan, sifted) : ""));
+    }
+
+    /** Gives 1 or null for a row to leave out. Subqueries keep the planner from copying a list. */
+    private Sql refusal(Scan scan, String key) {
+      int first = plan.analysis().parameterCount() + 1;
+      Sql bucket = Sql.concat("width_bucket(" + key, Sql.of(", (SELECT ?::int8[]))", first));
+      return switch (form.kind) {
+        case TURNS -> Sql.concat(bucket, " % 2");
+        case BITS ->
+            Sql.concat(
+                Sql.concat("CASE WHEN " + key, Sql.of(" BETWEEN 0 AND ?::int8", first + 2)),
+                Sql.concat(Sql.of(" THEN get_bit((SELECT ?::bytea), ", first + 1), key),
+                Sql.concat(") ELSE ", bucket, " % 2 END"));
+        case COUNTED ->
+            Sql.concat(
+                Sql.concat("CASE ", bucket, " % 3 WHEN 2 THEN 0 WHEN 0 THEN CASE WHEN "),
+                form.census.roots().containsKey(scan.index()) ? form.census.within(scan) : "false",
+                // Unlike pmesh.fail, this error leaves the server free to use several processes.
+                " THEN width_bucket(0, 0, 1, (SELECT 0)) END END");
+      };
     }
 
     private String sieve(Scan scan, Whose whose) {
