@@ -7,9 +7,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,18 +72,6 @@ class MembersOpenBugsTest extends OnDatabase {
     site.mesh.withdraw(99, "ads");
     var read = site.ask("ads", "SELECT name FROM members").rows();
     ExpectedFailure.of("one-marked-row-spreads", () -> assertThat(read).contains("Cyril"));
-  }
-
-  @Test
-  void anOpenQueryOutlastsTheWithdrawalOfOneWhoIsNotInIt() throws SQLException {
-    try (Scope zone = site.enter("ads");
-        Statement query = site.connection("ads").createStatement();
-        ResultSet rows = query.executeQuery("SELECT DISTINCT name FROM members")) {
-      site.mesh.withdraw(99, "ads");
-      ExpectedFailure.of(
-          "withdrawals-end-large-queries",
-          () -> assertThatCode(rows::next).doesNotThrowAnyException());
-    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -51,6 +52,10 @@ public final class ConsentThroughput {
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     try (Warehouse warehouse = new Warehouse(0)) {
       warehouse.fill(true);
+      try (Connection operator = warehouse.source(true, Role.OPERATOR).getConnection();
+          Statement sql = operator.createStatement()) {
+        sql.execute("CREATE INDEX ON members (n)");
+      }
       Enforcer enforcer = warehouse.mesh.enforcer(Warehouse.SERVICE);
       try (GuardedDataSource source =
               new GuardedDataSource(enforcer, warehouse.source(true, Role.SERVICE));
@@ -90,6 +95,17 @@ public final class ConsentThroughput {
     time("lookups, " + setting, 1, () -> query("SELECT n FROM members WHERE id = ?", 1, consents));
     time("ranges, " + setting, 1, () -> query("SELECT n" + IN_SPAN, SPAN, consents));
     time("totals, " + setting, 1, () -> query("SELECT sum(n)" + IN_SPAN, SPAN, consents));
+    String byValue = "SELECT sum(n)" + IN_SPAN.replace(" id ", " n ");
+    time("totals by value, " + setting, 1, () -> query(byValue, SPAN, consents));
+    long all = LongStream.range(0, Warehouse.MEMBERS).filter(consents).sum();
+    time("whole totals, " + setting, 1, () -> total(all));
+  }
+
+  private void total(long expected) throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement("SELECT sum(n) FROM members")) {
+      ResultSet row = query.executeQuery();
+      verify(row.next() && row.getLong(1) == expected);
+    }
   }
 
   private void query(String sql, int span, LongPredicate consents) throws SQLException {
@@ -135,6 +151,6 @@ public final class ConsentThroughput {
       }
       rate = done * 1e9 / (System.nanoTime() - start);
     }
-    System.out.printf("%-36s %10.1f/s%n", name, rate);
+    System.out.printf("%-40s %10.1f/s%n", name, rate);
   }
 }

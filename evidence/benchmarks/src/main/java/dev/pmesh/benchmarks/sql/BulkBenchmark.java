@@ -19,6 +19,9 @@ import dev.pmesh.stores.Child;
 import dev.pmesh.stores.Ports;
 import dev.pmesh.stores.postgres.PostgresNode;
 import dev.pmesh.testkit.TestMesh;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -30,6 +33,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -124,6 +128,11 @@ public final class BulkBenchmark {
       lines.add(time("engine-export", viaEngine, none, (c, turn) -> export(c)));
       Work append = (c, turn) -> run(c, "INSERT INTO t_log" + turn + " SELECT * FROM t_events");
       lines.add(time("engine-append", viaEngine, none, append));
+      String csv =
+          IntStream.range(0, rows)
+              .mapToObj(i -> i + "," + i % 1000 + ",page " + i % 50 + ",2026-01-01 12:00:00\n")
+              .collect(Collectors.joining());
+      lines.add(time("engine-load", viaEngine, none, (c, turn) -> load(c, "t_load" + turn, csv)));
       Work refill =
           inZone(enforcer, "INSERT INTO t_expiring SELECT id + @, member, page, at FROM t_events");
       lines.add(
@@ -202,6 +211,7 @@ public final class BulkBenchmark {
       run(operator, SCHEMA);
       for (int turn = 0; turn <= turns; turn++) {
         run(operator, "CREATE TABLE t_log" + turn + " (LIKE t_events INCLUDING ALL)");
+        run(operator, "CREATE TABLE t_load" + turn + " (LIKE t_events INCLUDING ALL)");
       }
       if (database.equals("guarded")) {
         Enrolment.enrol(operator, "bulk");
@@ -217,6 +227,17 @@ public final class BulkBenchmark {
     var source = Postgres.dataSource(List.of(node.address()), mesh.credentials(role, "query"));
     source.setDatabaseName(database);
     return source;
+  }
+
+  private static long load(Connection connection, String table, String csv) throws SQLException {
+    try {
+      return connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY " + table + " FROM STDIN (FORMAT csv)", new StringReader(csv));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static long export(Connection connection) throws SQLException {

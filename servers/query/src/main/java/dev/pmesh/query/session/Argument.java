@@ -17,7 +17,22 @@ record Argument(PgType type, @Nullable String text) {
     }
   }
 
-  private void bind(PreparedStatement statement, int number) throws SQLException {
+  /**
+   * Binds it as a value that goes straight into a column of its type. The guard can send untyped
+   * texts as one array, whatever the column's type.
+   */
+  void bindForColumn(PreparedStatement statement, int number) throws SQLException {
+    boolean big = type.name().equals("int8");
+    if (!big && !type.name().equals("int4")) {
+      statement.setObject(number, text, Types.OTHER);
+    } else if (text == null) {
+      statement.setNull(number, big ? Types.BIGINT : Types.INTEGER);
+    } else {
+      bind(statement, number);
+    }
+  }
+
+  void bind(PreparedStatement statement, int number) throws SQLException {
     // Integers go as such, so that the guard can count the keys in a range.
     Long integer = text == null ? null : Longs.tryParse(text);
     if (integer != null && type.name().equals("int8")) {

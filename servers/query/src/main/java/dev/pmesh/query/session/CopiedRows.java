@@ -2,6 +2,7 @@ package dev.pmesh.query.session;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.query.types.PgType;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a COPY, in PostgreSQL's text, CSV or binary format. */
@@ -24,13 +24,17 @@ final class CopiedRows {
   private static final Pattern ESCAPE =
       Pattern.compile("\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|(.))", Pattern.DOTALL);
 
+  private static final CharMatcher SAME_IN_UTF_8 = CharMatcher.inRange('\1', '\177');
+
   private final Copy format;
+  private final String nothing;
   private final List<PgType> types;
   private final CopyData in;
   private @Nullable String firstEnding;
 
   CopiedRows(Copy format, List<PgType> types, CopyData in) throws SQLException {
     this.format = format;
+    this.nothing = new String(format.nothing, ISO_8859_1);
     this.types = types;
     this.in = in;
     if (format.binary) {
@@ -53,9 +57,11 @@ final class CopiedRows {
       }
       return null;
     }
-    return IntStream.range(0, values.size())
-        .mapToObj(i -> new Argument(types.get(i), values.get(i)))
-        .toList();
+    List<Argument> row = new ArrayList<>(values.size());
+    for (String value : values) {
+      row.add(new Argument(types.get(row.size()), value));
+    }
+    return row;
   }
 
   private @Nullable List<@Nullable String> binaryRow() throws SQLException {
@@ -97,16 +103,23 @@ final class CopiedRows {
     requireWidth(fields.size());
     List<@Nullable String> values = new ArrayList<>();
     for (String field : fields) {
-      // PostgreSQL ends the data there before version 18, and would lose the rest.
-      if (!format.csv && ESCAPE.matcher(field).results().anyMatch(it -> ".".equals(it.group(3)))) {
-        throw bad("end-of-copy marker is not alone on its line");
-      }
-      values.add(
-          Arrays.equals(field.getBytes(ISO_8859_1), format.nothing)
-              ? null
-              : Message.utf8(ISO_8859_1.encode(format.csv ? unquote(field) : unescape(field))));
+      values.add(value(field));
     }
     return values;
+  }
+
+  private @Nullable String value(String field) throws SQLException {
+    boolean quoted = field.indexOf(format.csv ? '"' : '\\') >= 0;
+    // PostgreSQL ends the data there before version 18, and would lose the rest.
+    if (quoted
+        && !format.csv
+        && ESCAPE.matcher(field).results().anyMatch(it -> ".".equals(it.group(3)))) {
+      throw bad("end-of-copy marker is not alone on its line");
+    } else if (field.equals(nothing)) {
+      return null;
+    }
+    String bytes = !quoted ? field : format.csv ? unquote(field) : unescape(field);
+    return SAME_IN_UTF_8.matchesAllOf(bytes) ? bytes : Message.utf8(ISO_8859_1.encode(bytes));
   }
 
   /** The fields of a line as they were written, with a character for each byte. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.guard.plan.BatchArrays;
 import dev.pmesh.query.types.IntervalFields;
 import dev.pmesh.query.types.PgType;
 import dev.pmesh.query.wire.Replies;
@@ -16,7 +17,7 @@ import java.util.List;
 
 /** {@code COPY ... FROM STDIN}, as batches of guarded inserts in the client's transaction. */
 record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
-  private static final int BATCH_ROWS = 1_000;
+  private static final int BATCH_ROWS = BatchArrays.PORTION;
   private static final int BATCH_CHARS = 1 << 20;
 
   /** Reads a text as COPY does. A parameter or a cast would see the type's modifier too late. */
@@ -45,7 +46,8 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
                 atOnce != null ? atOnce : "VALUES (" + String.join(", ", values) + ")");
     CopiedRows rows = new CopiedRows(copy, types, with.client.beginCopy(names.size(), copy.binary));
     try (PreparedStatement insert = connection.prepareStatement(sql)) {
-      return with.ask(insert, () -> atOnce != null ? loadAtOnce(rows, insert) : load(rows, insert));
+      return with.ask(
+          insert, () -> atOnce != null ? loadAtOnce(rows, insert) : load(rows, values, insert));
     }
   }
 
@@ -68,13 +70,20 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
     return count;
   }
 
-  private long load(CopiedRows rows, PreparedStatement insert) throws SQLException {
+  private long load(CopiedRows rows, List<String> values, PreparedStatement insert)
+      throws SQLException {
     long count = 0;
     long chars = 0;
     for (List<Argument> row = rows.next(); row != null; row = rows.next()) {
-      Argument.bind(row, insert);
+      for (int i = 0; i < row.size(); i++) {
+        if (values.get(i).equals("?")) {
+          row.get(i).bindForColumn(insert, i + 1);
+        } else {
+          row.get(i).bind(insert, i + 1);
+        }
+        chars += Strings.nullToEmpty(row.get(i).text()).length();
+      }
       insert.addBatch();
-      chars += row.stream().mapToLong(value -> Strings.nullToEmpty(value.text()).length()).sum();
       if (++count % BATCH_ROWS == 0 || chars > BATCH_CHARS) {
         store(insert);
         chars = 0;

@@ -291,9 +291,9 @@ public record Strangers(boolean all, boolean some, long spared) {
         .formatted(StoredLabel.STRANGERS, table.id());
   }
 
-  /** A condition on a scan's row. */
+  /** A condition on a scan's row. The planner would expect one in 200 to pass an equality. */
   static String areAbsent(Scan scan) {
-    return "strpos(concat(%s.%s), '%s') = 0"
+    return "least(strpos(coalesce(%s.%s, ''), '%s'), 1) <> 1"
         .formatted(scan.alias(), StoredLabel.COLUMN, StoredLabel.STRANGERS);
   }
 
