@@ -257,6 +257,11 @@ public final class WriteSql {
         write.changesKey()
             ? tombstones.move(alias, given)
             : Sql.concat(join + own() + ", ", given, ")");
+    if (form.arrays != null && plan.inserts() && !write.changesKey()) {
+      // It saves a quarter of what the guard adds to each row. For one row it would only add.
+      label =
+          Sql.concat("CASE " + own() + " WHEN ", given, " THEN " + own() + " ELSE ", label, " END");
+    }
     if (form.hasKeys() && renamesRows()) {
       label = new WrittenKeys(plan.table()).noteFormer(alias, label);
     }
