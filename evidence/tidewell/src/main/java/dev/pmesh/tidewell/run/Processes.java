@@ -182,6 +182,10 @@ final class Processes {
                 : List.of("-Xms256m", "-Xmn64m"));
     if (main == ServiceMain.class) {
       options.add(Pauses.OPTION);
+      if (!crowded && layout.plan().hosts() > 1) {
+        // Each collection copies all requests under way, and over a network those are many.
+        options.addAll(List.of("-Xms448m", "-Xmn192m", "-Xmx" + (HEAP_MB + 128) + "m"));
+      }
     }
     if (main == GeneratorMain.class) {
       // In an overload it makes ten times the garbage that any service does.
