@@ -38,6 +38,9 @@ So a first block still discards the methods on its own path, in the one service 
 - The test's first driver kept a request's result in a variable. That has the request's label, so the next request was rightly blocked.
 - The test kit parses each version anew, where wardens send deltas. The test therefore has a link of its own.
 
-## Left
+## A SQL client asks no more
 
-A SQL client need not ask the roots at each new version, if the version shows that no restore lies between. That would also spare them one call from every client of a fleet.
+Each SQL client made two calls to the roots at every new version, to learn whether they had been restored. Those were the third row above, and on [the whole fleet](second-fleet.md) they flooded the registry.
+
+A restore leaves two signs that a holder gets with its lease: the directory's `restored` changes, and the next version jumps to the time of day. The client now asks only if it sees either, so each covers for the other.
+A client that ran no statement under some version sees a jump too, and asks as before. `TakeoversTest` counts the calls. The traps and the turn's p99 were not counted again.

@@ -8,12 +8,14 @@ import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Formats;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class RemoteRegistry implements Registry {
   private final RegistryClient forLists;
   private final @Nullable HeldReserve reserve;
   private volatile Formats formats = Formats.getDefaultInstance();
+  private volatile OptionalLong lastRestore = OptionalLong.empty();
 
   public RemoteRegistry(RegistryClient client) {
     this(client, client, null);
@@ -41,8 +44,14 @@ public final class RemoteRegistry implements Registry {
   }
 
   /** Only from one thread. Roots that were restored may say less for a while. */
-  void learn(Formats inUse) {
-    formats = FormatsInUse.union(formats, inUse);
+  void learn(Directory directory) {
+    formats = FormatsInUse.union(formats, directory.getFormats());
+    lastRestore = OptionalLong.of(directory.getRestored());
+  }
+
+  @Override
+  public OptionalLong lastRestore() {
+    return lastRestore;
   }
 
   @Override

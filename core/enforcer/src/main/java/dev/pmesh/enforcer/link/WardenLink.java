@@ -289,7 +289,7 @@ public final class WardenLink implements ControlLink {
     @Override
     public void directory(Directory directory) {
       Revoked.obey(directory.getRevoked());
-      registry.learn(directory.getFormats());
+      registry.learn(directory);
       if (directory.getReserveMillis() > 0 && !testate) {
         testate = true;
         long lineage = holder.lineage();

@@ -5,6 +5,7 @@ import dev.pmesh.protocol.Format;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,14 @@ public interface Registry {
    * since. A later value may then be lost, and so may raises of labels. Ask after the {@link #get}.
    */
   boolean mayBeOutdated(String key);
+
+  /**
+   * A number that changes when this process hears that the roots were restored or rolled back. It
+   * does not block, and is empty if only {@link #mayBeOutdated} can tell.
+   */
+  default OptionalLong lastRestore() {
+    return OptionalLong.empty();
+  }
 
   /**
    * Whether every process that can still act reads this version of a format. It does not block, and

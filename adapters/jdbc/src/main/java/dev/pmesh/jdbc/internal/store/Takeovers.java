@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,7 +64,14 @@ final class Takeovers {
   private final Registry registry;
   private final Map<String, Announced> announced = new ConcurrentHashMap<>();
   private volatile @Nullable Reading reading;
+
+  /** The last version of the policy before which the roots may have been restored. */
   private volatile long policyVersion;
+
+  /** No restore lies between that version and this one. */
+  private long unbrokenUntil;
+
+  private OptionalLong lastRestore = OptionalLong.empty();
 
   /** The version under which a number was asked for since the last poll, if one was. */
   private volatile long wantedIn = NOT_WANTED;
@@ -185,12 +193,28 @@ final class Takeovers {
   }
 
   private synchronized void want(long version) {
-    policyVersion = version;
+    if (version < policyVersion || version > unbrokenUntil) {
+      advanceTo(version);
+    }
     wantedIn = version;
     if (polls == null) {
       failure = null;
       polls = TIMER.scheduleWithFixedDelay(this::tick, 0, POLL_MILLIS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  /**
+   * A restore changes the registry's number for it, and skips versions. With neither sign the roots
+   * are not asked: a whole fleet would ask at once, and each service would compile gRPC anew for a
+   * call so unlike its own.
+   */
+  private void advanceTo(long version) {
+    OptionalLong restore = registry.lastRestore();
+    if (version != unbrokenUntil + 1 || restore.isEmpty() || !restore.equals(lastRestore)) {
+      policyVersion = version;
+    }
+    unbrokenUntil = version;
+    lastRestore = restore;
   }
 
   private synchronized Reading renewed() {

@@ -13,11 +13,15 @@ import dev.pmesh.testkit.TestMesh;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TakeoversTest {
   private static final String KEY = "sql/takeovers";
@@ -111,6 +115,39 @@ class TakeoversTest {
     Takeovers.announce(registry, "a");
     reserved.set(false);
     assertThat(reserving.number(Takeovers.slot("a"), policy)).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewVersionAsksTheRootsOnlyWithASignOfARestore(boolean skipsVersions) {
+    AtomicInteger reads = new AtomicInteger();
+    AtomicLong restore = new AtomicLong();
+    Takeovers reserving =
+        Takeovers.of(
+            Reflection.newProxy(
+                Registry.class,
+                (proxy, method, arguments) -> {
+                  reads.addAndGet(method.getName().equals("get") ? 1 : 0);
+                  return switch (method.getName()) {
+                    case "isReserved" -> true;
+                    case "lastRestore" -> OptionalLong.of(restore.get());
+                    default -> method.invoke(registry, arguments);
+                  };
+                }));
+    int slot = Takeovers.slot("a");
+    assertThat(reserving.number(slot, mesh.policy())).isZero();
+    Policy next = mesh.policy().rollBack(POLICY);
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> reserving.number(slot, next) == 0);
+    assertThat(reads).hasValue(1);
+
+    mesh.backUpControl();
+    mesh.restoreControl(POLICY);
+    restore.set(skipsVersions ? 0 : 1);
+    Policy restored = (skipsVersions ? next.rollBack(POLICY) : next).rollBack(POLICY);
+    await().atMost(Duration.ofMinutes(1)).until(() -> reserving.number(slot, restored) != 0);
   }
 
   private long number(String database) {
