@@ -12,6 +12,7 @@ import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Outlet;
 import dev.pmesh.exits.Readers;
 import dev.pmesh.http.MeshHeaders.Direction;
+import dev.pmesh.http.internal.PullingHandler;
 import dev.pmesh.policy.Label;
 import java.io.IOException;
 import java.net.URI;
@@ -25,6 +26,7 @@ import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpResponse.ResponseInfo;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -40,6 +42,7 @@ final class Leg<T> {
       "Java-http-client/" + System.getProperty("java.version");
 
   private final HttpClient client;
+  private final BlockingTransport blocking;
   private final Outlet outlet;
   private final Link peer;
   private final Zone zone;
@@ -64,6 +67,7 @@ final class Leg<T> {
       @Nullable Duration connectTimeout) {
     this.connectTimeout = connectTimeout;
     this.client = route.client();
+    this.blocking = route.blocking();
     this.outlet = route.outlet();
     this.peer = route.peer();
     this.zone = zone;
@@ -73,14 +77,7 @@ final class Leg<T> {
     this.follow = follow;
     this.headers =
         new MeshHeaders(
-            peer.boundary().service(), peer.name(), request.method(), path(request.uri()));
-  }
-
-  /** The path as the server will see it. */
-  private static String path(URI uri) {
-    String ascii = uri.toASCIIString();
-    String path = (ascii.equals(uri.toString()) ? uri : URI.create(ascii)).getRawPath();
-    return path == null || path.isEmpty() ? "/" : path;
+            peer.boundary().service(), peer.name(), request.method(), Route.path(request.uri()));
   }
 
   /** Fails once a denial has settled, and not on the audit's thread. */
@@ -125,10 +122,23 @@ final class Leg<T> {
       return start(wire.build());
     }
     try (var limit = ClientSockets.connectingWithin(connectTimeout)) {
-      return CompletableFuture.completedFuture(client.send(wire.build(), this::receive));
+      return CompletableFuture.completedFuture(sendAndWait(wire.build(), body));
     } catch (IOException | InterruptedException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private HttpResponse<T> sendAndWait(HttpRequest wire, @Nullable BodyPublisher body)
+      throws IOException, InterruptedException {
+    long length = body == null ? 0 : body.contentLength();
+    if (handler instanceof PullingHandler<T> puller
+        && length >= 0
+        && blocking.takes(wire.uri(), length)) {
+      byte[] bytes =
+          length == 0 ? new byte[0] : RequestBodies.bytesOf(Objects.requireNonNull(body), zone);
+      return blocking.send(wire, bytes, this::receive, connectTimeout, puller::waitMillis);
+    }
+    return client.send(wire, this::receive);
   }
 
   /** On HTTP/1.1, cancelling closes the socket, and a response means that all has been written. */
@@ -248,7 +258,8 @@ final class Leg<T> {
                 request.method(),
                 label,
                 frames != null);
-    long length = sent.firstValueAsLong("Content-Length").orElse(-1);
+    String declared = first(sent, "Content-Length");
+    long length = declared == null ? -1 : Long.parseLong(declared);
     return length >= 0 && length <= Frame.MAX_PAYLOAD
         ? ResponseBody.whenWhole(body, zone)
         : body.get();
@@ -292,7 +303,9 @@ final class Leg<T> {
     return redirect;
   }
 
+  /** The JDK's own way builds a stream each time. */
   private static @Nullable String first(HttpHeaders headers, String name) {
-    return headers.firstValue(name).orElse(null);
+    List<String> all = headers.allValues(name);
+    return all.isEmpty() ? null : all.get(0);
   }
 }

@@ -203,8 +203,7 @@ public final class MeshHttpClient extends HttpClient {
     if (peer == null) {
       return null;
     }
-    Route any = undeclared.get();
-    return new Route(peer, any.client(), any.outlet());
+    return undeclared.get().to(peer);
   }
 
   @Override
@@ -284,7 +283,7 @@ public final class MeshHttpClient extends HttpClient {
       for (URI origin : origins) {
         String authority = Route.authority(origin);
         Link peer = enforcer.boundary().plainLink(sink, authority);
-        add(origin, () -> new Route(peer, shared.get().client(), shared.get().outlet()));
+        add(origin, () -> shared.get().to(peer));
       }
       return this;
     }
@@ -388,7 +387,7 @@ public final class MeshHttpClient extends HttpClient {
                 "a cookie handler would carry values from one request to another without their"
                     + " labels: read Set-Cookie and write the Cookie header yourself, and keep"
                     + " the value in a Sealed between requests");
-            return new Route(peer, client, outlet);
+            return new Route(peer, client, outlet, new BlockingTransport(client, outlet));
           });
     }
 

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +72,13 @@ final class RequestBodies {
     return whole.isDone() || timeout.isEmpty()
         ? whole
         : whole.orTimeout(timeout.get().toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** The bytes of what {@link #collect} gave. */
+  static byte[] bytesOf(BodyPublisher collected, Zone zone) {
+    BodySubscriber<byte[]> bytes = BodySubscribers.ofByteArray();
+    new Pieces<>(collected, zone, List::of).subscribe(bytes);
+    return bytes.getBody().toCompletableFuture().join();
   }
 
   /** Bytes at hand, given to a subscriber as it asks for them. */

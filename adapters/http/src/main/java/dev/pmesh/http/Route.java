@@ -8,7 +8,23 @@ import java.net.http.HttpClient;
 import java.util.Locale;
 
 /** A destination of the policy, and the client whose TLS connects only to it. */
-record Route(Link peer, HttpClient client, Outlet outlet) {
+record Route(Link peer, HttpClient client, Outlet outlet, BlockingTransport blocking) {
+  /** The same connections, for another destination. */
+  Route to(Link other) {
+    return new Route(other, client, outlet, blocking);
+  }
+
+  static URI inAscii(URI uri) {
+    String ascii = uri.toASCIIString();
+    return ascii.equals(uri.toString()) ? uri : URI.create(ascii);
+  }
+
+  /** The path as the server will see it. */
+  static String path(URI uri) {
+    String path = inAscii(uri).getRawPath();
+    return path == null || path.isEmpty() ? "/" : path;
+  }
+
   /** The scheme, host and port of a URL, written in one way. */
   static String origin(URI uri) {
     Preconditions.checkArgument(

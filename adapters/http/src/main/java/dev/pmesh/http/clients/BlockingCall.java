@@ -1,8 +1,10 @@
 package dev.pmesh.http.clients;
 
+import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.http.MeshHttpClient;
+import dev.pmesh.http.internal.PullingHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +16,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.ResponseInfo;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -91,12 +95,7 @@ final class BlockingCall {
     begin();
     try {
       Zone zone = client.boundary().zone();
-      BodyHandler<InputStream> handler =
-          head -> {
-            Download next = new Download(zone, readMillis, () -> deadline);
-            download = next;
-            return next;
-          };
+      BodyHandler<InputStream> handler = new Reading(zone);
       if (body != null && (length < 0 || length > MAX_BUFFERED)) {
         return new Answer(stream(method, body, length, handler), zone);
       }
@@ -112,6 +111,31 @@ final class BlockingCall {
       throw asIo(e);
     } finally {
       end();
+    }
+  }
+
+  private final class Reading implements PullingHandler<InputStream> {
+    private final Zone zone;
+
+    Reading(Zone zone) {
+      this.zone = zone;
+    }
+
+    @Override
+    public BodySubscriber<InputStream> apply(ResponseInfo head) {
+      Download next = new Download(zone, readMillis, () -> deadline);
+      download = next;
+      return next;
+    }
+
+    @Override
+    public int waitMillis() {
+      OptionalLong end = deadline;
+      if (end.isEmpty()) {
+        return Ints.saturatedCast(Math.max(0, readMillis));
+      }
+      long left = TimeUnit.NANOSECONDS.toMillis(Math.max(0, end.getAsLong() - System.nanoTime()));
+      return Ints.saturatedCast(readMillis > 0 ? Math.min(readMillis, left + 1) : left + 1);
     }
   }
 
@@ -184,7 +208,7 @@ final class BlockingCall {
     }
   }
 
-  /** Ends the call from any thread. Only an interrupt ends the JDK's blocking send. */
+  /** Ends the call from any thread. Only an interrupt ends a blocking send. */
   void cancel() {
     synchronized (this) {
       cancelled = true;

@@ -51,8 +51,14 @@ final class Download extends InputStream implements BodySubscriber<InputStream> 
     if (isClosed()) {
       given.cancel();
     } else {
-      given.request(1);
+      mayAsk();
     }
+  }
+
+  /** The first read asks, since whoever asks may have to wait for the piece. */
+  private synchronized void mayAsk() {
+    asked = false;
+    notifyAll();
   }
 
   private synchronized boolean isClosed() {
@@ -61,7 +67,11 @@ final class Download extends InputStream implements BodySubscriber<InputStream> 
 
   @Override
   public synchronized void onNext(List<ByteBuffer> more) {
-    more.stream().filter(ByteBuffer::hasRemaining).forEach(pieces::add);
+    for (ByteBuffer piece : more) {
+      if (piece.hasRemaining()) {
+        pieces.add(piece);
+      }
+    }
     asked = false;
     notifyAll();
   }
@@ -109,12 +119,12 @@ final class Download extends InputStream implements BodySubscriber<InputStream> 
       long left = timeoutNanos - (System.nanoTime() - start);
       OptionalLong end = deadline.get();
       long ofCall = end.isPresent() ? end.getAsLong() - System.nanoTime() : Long.MAX_VALUE;
-      if (failure != null) {
-        throw BlockingCall.asIo(failure);
-      } else if (complete) {
+      if (complete) {
         return -1;
-      } else if (ofCall <= 0) {
+      } else if (ofCall <= 0 && (failure == null || failure instanceof SocketTimeoutException)) {
         throw new InterruptedIOException("timeout");
+      } else if (failure != null) {
+        throw BlockingCall.asIo(failure);
       } else if (!asked) {
         asked = true;
         return 0;

@@ -86,6 +86,21 @@ final class Duel {
     }
   }
 
+  /** For a load whose rival needs a JVM of its own. */
+  static void alone(String name, Load load) throws Exception {
+    List<Slice> slices = new ArrayList<>();
+    for (int round = 0; round < WARM_UP_SLICES + SLICES; round++) {
+      slices.add(slice(load));
+    }
+    slices.subList(0, WARM_UP_SLICES).clear();
+    System.out.printf(
+        Locale.ROOT,
+        "%-36s %,9.0f/s %6.1f us CPU%n",
+        name,
+        median(slices, Slice::perSecond),
+        median(slices, Slice::cpuMicros));
+  }
+
   private static void report(String name, List<Slice> with, List<Slice> without) {
     double[] ratios =
         IntStream.range(0, with.size())

@@ -36,7 +36,7 @@ import java.util.concurrent.Executors;
  * The properties {@code warmup} and {@code seconds} set how long each comparison takes.
  */
 public final class HopThroughput {
-  private static final String POLICY =
+  static final String POLICY =
       """
       purposes: [matchmaking]
       categories:
@@ -156,7 +156,7 @@ public final class HopThroughput {
     };
   }
 
-  private static Duel.Operation inRequest(Enforcer enforcer, Duel.Operation operation) {
+  static Duel.Operation inRequest(Enforcer enforcer, Duel.Operation operation) {
     return () -> {
       try (Scope scope = enforcer.enter("entry")) {
         operation.run();

@@ -1,0 +1,2 @@
+/** What the guarded client shares with the bindings of stock clients. */
+package dev.pmesh.http.internal;
