@@ -146,6 +146,6 @@ final class BrokerConfig {
   private static void fetchers(Properties config, KafkaCluster cluster) {
     boolean apart = cluster.brokers().stream().map(BrokerAddress::host).distinct().count() > 1;
     int leaders = Math.max(1, cluster.brokers().size() - 1);
-    config.put("num.replica.fetchers", Integer.toString(Integer.getInteger("x.fetchers", apart ? (leaders + 3) / leaders : 1)));
+    config.put("num.replica.fetchers", Integer.toString(apart ? (leaders + 3) / leaders : 1));
   }
 }

@@ -64,7 +64,7 @@ public final class QuickRequests {
     }
     return switch (request.header().apiKey()) {
       case PRODUCE -> request.body(ProduceRequest.class).transactionalId() == null;
-      case FETCH -> X.on("inline") || !request.body(FetchRequest.class).isFromFollower();
+      case FETCH -> !request.body(FetchRequest.class).isFromFollower();
       default -> false;
     };
   }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers entries into numbered groups, which are written and synced one at a time. While a group
+ * Gathers entries into numbered groups, which one thread writes and syncs in order. While a group
  * is being synced the next one fills, so at most two are not yet durable.
  */
 final class Journal implements Closeable {
@@ -28,15 +28,9 @@ final class Journal implements Closeable {
   private final Condition progress = lock.newCondition();
 
   private Group filling = new Group();
-
-  /** Null while a thread writes. */
-  private @Nullable Group spare = new Group();
-
-  private long unaskedSyncNanos = System.nanoTime();
   private long fillingNumber = 1;
   private boolean hurried;
   private boolean closing;
-  private volatile boolean failed;
   private volatile long lastUsed;
   private volatile long lastDurable;
   private volatile @Nullable Long writingSince;
@@ -68,9 +62,6 @@ final class Journal implements Closeable {
         }
         if (filling.entries() == 0) {
           lastUsed = fillingNumber;
-          int millis = pace.millisToUnaskedSync(System.currentTimeMillis());
-          if (dev.pmesh.stores.kafka.X.on("lazy"))
-          unaskedSyncNanos = System.nanoTime() + MILLISECONDS.toNanos(millis);
           work.signal();
         }
         at += filling.add(segment, at, bytes);
@@ -86,28 +77,9 @@ final class Journal implements Closeable {
     awaitNow(add(segment, Group.VOID, ByteBuffer.allocate(0)));
   }
 
-  /**
-   * Returns once all that was added before the call is durable. The caller syncs that itself, which
-   * saves two wake-ups. So nothing may interrupt it, as that would close the file.
-   */
-  void syncAll() {
-    long group = lastUsed;
-    if (!dev.pmesh.stores.kafka.X.on("self")) { awaitNow(group); return; }
-    if (group <= lastDurable) {
-      return;
-    }
-    lock.lock();
-    try {
-      while (group > lastDurable) {
-        if (spare == null) {
-          progress.awaitUninterruptibly();
-        } else {
-          writeFilling(spare);
-        }
-      }
-    } finally {
-      lock.unlock();
-    }
+  /** Returns once all that was added before the call is durable. */
+  void awaitAll() {
+    awaitNow(lastUsed);
   }
 
   /** Has the group synced as soon as the disk is free. */
@@ -140,59 +112,54 @@ final class Journal implements Closeable {
   }
 
   private void writeGroups() {
-    lock.lock();
     try {
-      while (!closing || spare == null || filling.entries() > 0) {
-        if (failed) {
-          return;
-        }
-        long left = unaskedSyncNanos - System.nanoTime();
-        if (spare == null || filling.entries() == 0) {
-          work.await();
-        } else if (left > 0 && !hurried) {
-          var unused = work.awaitNanos(left);
-        } else {
-          writeFilling(spare);
-        }
+      Group group = exchange(new Group(), System.nanoTime());
+      while (group.entries() > 0) {
+        long now = System.currentTimeMillis();
+        pace.appended(group.entries(), now);
+        long next = System.nanoTime() + MILLISECONDS.toNanos(pace.millisToUnaskedSync(now));
+        long began = System.nanoTime();
+        writingSince = began;
+        files.write(group);
+        writingSince = null;
+        markDurable();
+        Waits.SYNCS.add(began, System.nanoTime());
+        waits.logIfDue(began);
+        group = exchange(group, next);
       }
       files.close();
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       onFailure.accept(e);
+    }
+  }
+
+  /** Takes the next group when it is due. An empty one means that the journal is closing. */
+  private Group exchange(Group empty, long notBefore) throws InterruptedException {
+    lock.lock();
+    try {
+      while (filling.entries() == 0 && !closing) {
+        work.await();
+      }
+      for (long left = notBefore - System.nanoTime(); left > 0 && !hurried; ) {
+        left = work.awaitNanos(left);
+      }
+      hurried = false;
+      Group full = filling;
+      filling = empty;
+      fillingNumber++;
+      return full;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Lets go of the lock meanwhile. After a failure the spare never comes back. */
-  private void writeFilling(Group empty) {
-    Group full = filling;
-    filling = empty;
-    spare = null;
-    hurried = false;
-    long number = fillingNumber++;
-    long now = System.currentTimeMillis();
-    pace.appended(full.entries(), now);
-    long began = System.nanoTime();
-    if (!dev.pmesh.stores.kafka.X.on("lazy")) unaskedSyncNanos = began + MILLISECONDS.toNanos(pace.millisToUnaskedSync(now));
-    writingSince = began;
-    lock.unlock();
+  private void markDurable() {
+    lock.lock();
     try {
-      files.write(full);
-      Waits.SYNCS.add(began, System.nanoTime());
-      waits.logIfDue(began);
-    } catch (IOException | RuntimeException | Error e) {
-      failed = true;
-      onFailure.accept(e);
-      return;
+      lastDurable = fillingNumber - 1;
+      progress.signalAll();
     } finally {
-      lock.lock();
-    }
-    writingSince = null;
-    spare = full;
-    lastDurable = number;
-    progress.signalAll();
-    if (closing || filling.entries() > 0) {
-      work.signal();
+      lock.unlock();
     }
   }
 

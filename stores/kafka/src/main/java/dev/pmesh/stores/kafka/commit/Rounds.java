@@ -28,10 +28,10 @@ public final class Rounds {
    */
   public void beforeFetch(FetchRequest.Builder fetch) {
     appendedNanos = System.nanoTime();
-    journal.syncAll();
+    journal.awaitAll();
     syncedNanos = System.nanoTime();
     long now = System.currentTimeMillis();
-    int millis = dev.pmesh.stores.kafka.X.on("nobeat") ? 0 : journal.pace.millisToHold(dueMillis, now);
+    int millis = journal.pace.millisToHold(dueMillis, now);
     dueMillis = now + millis;
     if (millis > 0 && (hadRecords || journal.pace.fixed)) {
       HeldFetch.hold(fetch, millis, journal.pace.enoughBytes());
