@@ -6,6 +6,9 @@
  * signers are clear that the rest are no quorum. reserve.pml covers the log's clock, an enforcer's
  * own report and the reserve's end, which here never comes.
  *
+ * A signer that has the new version may still sign for the old one, until it has said that it is
+ * clear. It does so for an enforcer that is fetching a large edition.
+ *
  * There are two reserves, one after the other, whose panels overlap. Any step may wait for any time
  * or for ever, which covers crashes, cuts and pauses. Times are the ticks that are left.
  *
@@ -44,6 +47,11 @@
 #define forHeld true
 #else
 #define forHeld (askedFor == held)
+#endif
+#ifdef WITHOUT_PROMISE
+#define unpromised true
+#else
+#define unpromised (!(clear & mine))
 #endif
 #define stopped(r) (!logged[r] || count(clear & panel(r)) >= BLOCKING)
 
@@ -103,6 +111,8 @@ end:
             :: else -> signedOld = signedOld | mine; oldSignatures[me] = SLICE
             fi
        fi }
+  :: d_step { asked > 0 && named && original && !(leaving & mine) && unpromised ->
+       signedOld = signedOld | mine; oldSignatures[me] = SLICE }
   od
 }
 

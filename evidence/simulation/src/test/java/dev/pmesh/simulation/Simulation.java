@@ -45,7 +45,14 @@ public final class Simulation {
       List.of(
           world -> new LossScenario(world).run(),
           world -> FenceScenario.withPanels(world).run(),
-          world -> FenceScenario.withPanels(world).run());
+          world -> FenceScenario.withPanels(world).run(),
+          world -> {
+            if (world.chance(0.3)) {
+              new LossScenario(world).runWithLargeEditions();
+            } else {
+              FenceScenario.withLargeEditions(world).run();
+            }
+          });
 
   private static final int TURNS = 5;
 

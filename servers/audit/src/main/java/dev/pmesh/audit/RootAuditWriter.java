@@ -1,5 +1,6 @@
 package dev.pmesh.audit;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.Member;
@@ -14,26 +15,52 @@ import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /** Writes a root's own few records, and waits for them. Enforcers have a writer made for storms. */
 public final class RootAuditWriter implements AutoCloseable {
   private static final int EVENTS_A_BATCH = 1_000;
+
+  /** For each batch. A warden that takes longer is not waited for alone. */
+  private static final Duration HEDGE = Duration.ofMillis(100);
+
+  private static final Executor THREADS =
+      Context.ROOT.fixedContextExecutor(
+          Executors.newCachedThreadPool(
+              new ThreadFactoryBuilder()
+                  .setDaemon(true)
+                  .setNameFormat("pmesh-root-audit-%d")
+                  .build()));
+
+  private record Place(Cell cell, Member warden) {}
+
+  private record Copy(Place place, long askedNanos, boolean stored) {}
 
   private final WardenChannels channels;
   private final Duration patience;
   private final long secret = RandomIds.draw();
   private final long incarnation;
 
-  /** Those whose last call failed. They and their cells are asked last. */
+  /** Those whose last call failed or was not waited for. They and their cells are asked last. */
   private final Set<Member> failed = new HashSet<>();
 
   private long sequence;
@@ -72,12 +99,20 @@ public final class RootAuditWriter implements AutoCloseable {
       requests.add(AppendRequest.newBuilder().setSecret(secret).setBatch(batch).build());
       sequence += count;
     }
-    for (Cell cell : cells.stream().sorted(Comparator.comparing(this::hasFailed)).toList()) {
-      if (storesTwice(cell, requests)) {
-        return first;
-      }
+    if (storesTwice(inOrder(cells), requests)) {
+      return first;
     }
     throw new IOException("no cell has two wardens that take audit records; see 'pmesh status'");
+  }
+
+  private Deque<Place> inOrder(List<Cell> cells) {
+    Deque<Place> places = new ArrayDeque<>();
+    for (Cell cell : cells.stream().sorted(Comparator.comparing(this::hasFailed)).toList()) {
+      cell.wardens().stream()
+          .sorted(Comparator.comparing(failed::contains))
+          .forEach(warden -> places.add(new Place(cell, warden)));
+    }
+    return places;
   }
 
   private boolean hasFailed(Cell cell) {
@@ -89,30 +124,59 @@ public final class RootAuditWriter implements AutoCloseable {
     channels.close();
   }
 
-  /** A copy from too long ago may be lost and forgotten, so a second round asks for it again. */
-  private boolean storesTwice(Cell cell, List<AppendRequest> all) {
-    List<Member> willing = new ArrayList<>(cell.wardens());
-    willing.sort(Comparator.comparing(failed::contains));
-    Member first = null;
-    long firstAsked = 0;
-    for (int round = 0; round < 2; round++) {
-      for (Member warden : List.copyOf(willing)) {
-        long asked = HolderClock.nanos();
-        failed.remove(warden);
-        if (!stores(warden, all)) {
-          failed.add(warden);
-          willing.remove(warden);
-        } else if (first != null
-            && !first.equals(warden)
-            && HolderClock.nanos() - firstAsked <= BatchLimits.CONFIRM_NANOS) {
-          return true;
-        } else {
-          first = warden;
-          firstAsked = asked;
-        }
+  /** Asks two wardens at once, and one more whenever one fails or all are slow. */
+  private boolean storesTwice(Deque<Place> unasked, List<AppendRequest> all) {
+    BlockingQueue<Copy> answers = new LinkedBlockingQueue<>();
+    Map<Cell, Copy> firstCopies = new HashMap<>();
+    Set<Place> askedAgain = new HashSet<>();
+    Duration hedge = HEDGE.multipliedBy(Math.max(1, all.size()));
+    int underWay = 0;
+    int more = 2;
+    while (true) {
+      for (; more > 0 && !unasked.isEmpty(); more--, underWay++) {
+        ask(unasked.remove(), all, answers);
+      }
+      if (underWay == 0) {
+        return false;
+      }
+      Copy copy;
+      try {
+        copy = answers.poll(hedge.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+      underWay -= copy == null ? 0 : 1;
+      more = copy == null || !copy.stored || underWay == 0 ? 1 : 0;
+      if (copy == null || !copy.stored) {
+        continue;
+      }
+      failed.remove(copy.place.warden);
+      Copy other = firstCopies.putIfAbsent(copy.place.cell, copy);
+      if (other == null) {
+        continue;
+      }
+      Copy older = other.askedNanos - copy.askedNanos < 0 ? other : copy;
+      if (HolderClock.nanos() - older.askedNanos <= BatchLimits.CONFIRM_NANOS) {
+        return true;
+      }
+      // A copy from too long ago may be lost and forgotten, so it is asked for once more.
+      firstCopies.put(copy.place.cell, older.equals(copy) ? other : copy);
+      if (askedAgain.add(older.place)) {
+        unasked.addFirst(older.place);
+        more = 1;
       }
     }
-    return false;
+  }
+
+  private void ask(Place place, List<AppendRequest> all, BlockingQueue<Copy> answers) {
+    long asked = HolderClock.nanos();
+    failed.add(place.warden);
+    var unused =
+        CompletableFuture.supplyAsync(() -> stores(place.warden, all), THREADS)
+            .handle(
+                (stored, failure) ->
+                    answers.add(new Copy(place, asked, failure == null && stored)));
   }
 
   private boolean stores(Member warden, List<AppendRequest> all) {

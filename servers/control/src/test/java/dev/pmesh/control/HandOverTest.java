@@ -2,6 +2,7 @@ package dev.pmesh.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.policy.Policy;
@@ -15,11 +16,14 @@ import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.SignedNotice;
 import dev.pmesh.protocol.wire.Signer;
 import dev.pmesh.protocol.wire.SliceReply;
 import dev.pmesh.protocol.wire.SliceRequest;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +116,39 @@ class HandOverTest implements Holder.User, Cosigner.Peers {
     cosigner.receive(signer.answer(ask.build()).orElseThrow());
     assertThat(holder.policy().version()).isEqualTo(LOOSE.version());
     assertThat(holder.directory().getObserved()).as("the asker knows of observers").isTrue();
+  }
+
+  @Test
+  void aSignerLetsAnAskerLagBehindALargeEditionOnlyUntilItHasSaidThatItIsClear() {
+    long[] now = {0};
+    List<LeaseRequest> reports = new ArrayList<>();
+    Holder peer = new Holder(HOLDER + 1, () -> now[0], Holder.Quorum.ANY_WARDEN, this);
+    Cosigner signer = peer.cosign(Signer.getDefaultInstance(), () -> now[0], service, this);
+    peer.connect("warden", reports::add);
+    LeaseNotice.Builder first = update(TIGHT, LINEAGE).toBuilder();
+    first.getDirectoryBuilder().setRevision(1).getFormatsBuilder().putWritten("leases", 2);
+    peer.receive("warden", first.build());
+    peer.receive("warden", update(LOOSE, LINEAGE));
+    peer.drained(LOOSE.edition());
+    var ask = SliceRequest.newBuilder().setLineage(LINEAGE).setSigner(HOLDER + 1).setSentNanos(0);
+    ask.setHeld(TIGHT.edition());
+    SliceRequest fetching = ask.clone().setInTouch(true).build();
+    SliceRequest cutOff = ask.clone().setInTouch(false).build();
+
+    assertThat(signer.answer(cutOff).orElseThrow().hasLowerFloor()).isFalse();
+    for (int second = 0; second < 10; second++, now[0] += 1_000_000_000) {
+      peer.tick();
+      if (second >= 3) {
+        assertThat(signer.answer(fetching).orElseThrow().getLowerFloor())
+            .isEqualTo(TIGHT.edition());
+      }
+      assertThat(Iterables.getLast(reports).getClear()).isEqualTo(TIGHT.edition());
+    }
+
+    now[0] += 2_000_000_000;
+    peer.tick();
+    assertThat(Iterables.getLast(reports).getClear()).isEqualTo(LOOSE.edition());
+    assertThat(signer.answer(fetching).orElseThrow().hasLowerFloor()).isFalse();
   }
 
   private void handOver(SignedNotice signed) {

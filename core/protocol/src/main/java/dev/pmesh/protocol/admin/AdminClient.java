@@ -2,6 +2,8 @@ package dev.pmesh.protocol.admin;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -50,6 +52,7 @@ import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Channel;
+import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -61,6 +64,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -83,6 +88,9 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration SLOW = Duration.ofSeconds(30);
   private static final Duration WHOLE_AUDIT = Duration.ofMinutes(2);
   private static final Empty NOTHING = Empty.getDefaultInstance();
+  private static final Executor ATTEMPTS =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-admin-%d").build());
 
   private final Channels channels;
   private final Failover seeds;
@@ -226,8 +234,10 @@ public final class AdminClient implements AutoCloseable {
     return request.toBuilder().setId(RandomIds.draw()).setReplaces(replaces).build();
   }
 
+  /** A root that is lost with the commit on its way must not cost the whole deadline. */
   private CommitReply send(CommitRequest request, @Nullable TextEdit edit) {
     return everLonger(
+        this::watched,
         QUICK.plusMillis(request.getChange().getYaml().length() / 200),
         admin -> {
           if (edit != null) {
@@ -564,10 +574,17 @@ public final class AdminClient implements AutoCloseable {
    * the next twice as long, as far as the patience goes.
    */
   private <T> T everLonger(Duration first, Function<AdminGrpc.AdminBlockingStub, T> call) {
+    return everLonger(roots::call, first, call);
+  }
+
+  private <T> T everLonger(
+      Way<T> way, Duration first, Function<AdminGrpc.AdminBlockingStub, T> call) {
     long end = System.nanoTime() + patience.toNanos();
     AtomicLong wanted = new AtomicLong(first.toNanos());
     return call(
+        way,
         first,
+        patience,
         admin -> {
           long nanos = Math.max(first.toNanos(), Math.min(wanted.get(), end - System.nanoTime()));
           try {
@@ -586,6 +603,29 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private <T> T call(Duration each, Duration inAll, Function<AdminGrpc.AdminBlockingStub, T> call) {
+    return call(roots::call, each, inAll, call);
+  }
+
+  /** How attempts are spread over the roots. */
+  private interface Way<T> {
+    T call(Duration each, Duration inAll, BiFunction<Channel, Deadline, T> attempt);
+  }
+
+  private <T> T watched(Duration each, Duration inAll, BiFunction<Channel, Deadline, T> attempt) {
+    try (Context.CancellableContext attempts = Context.current().withCancellation()) {
+      return roots.callWatched(
+          each,
+          inAll,
+          (root, deadline) ->
+              Futures.submit(
+                  () -> attempt.apply(root, deadline), attempts.fixedContextExecutor(ATTEMPTS)),
+          (root, deadline) ->
+              AdminGrpc.newFutureStub(root).withDeadline(deadline).getDirectory(NOTHING));
+    }
+  }
+
+  private <T> T call(
+      Way<T> way, Duration each, Duration inAll, Function<AdminGrpc.AdminBlockingStub, T> call) {
     AtomicBoolean timedOut = new AtomicBoolean();
     BiFunction<Channel, Deadline, T> attempt =
         (channel, deadline) -> {
@@ -603,7 +643,7 @@ public final class AdminClient implements AutoCloseable {
         };
     roots.preferQuickest(this::learnRoots);
     try {
-      return roots.call(each, inAll, attempt);
+      return way.call(each, inAll, attempt);
     } catch (StatusRuntimeException e) {
       // One root that froze during the call may have used up all the patience.
       if (e.getStatus().getCode() == Status.Code.UNAVAILABLE

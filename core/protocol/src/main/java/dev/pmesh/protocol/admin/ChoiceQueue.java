@@ -145,18 +145,17 @@ final class ChoiceQueue {
         oldest = unfenced.element().edition;
       }
       try {
-        client.fence(oldest, progress -> {});
-        acknowledge(oldest);
+        acknowledge(oldest.getStretch(), client.fence(oldest, progress -> {}));
       } catch (RuntimeException e) {
         failAllOf(oldest.getStretch(), e);
       }
     }
   }
 
-  private synchronized void acknowledge(Edition fenced) {
+  private synchronized void acknowledge(long stretch, long fenced) {
     while (!unfenced.isEmpty()
-        && unfenced.element().edition.getStretch() == fenced.getStretch()
-        && unfenced.element().edition.getNumber() <= fenced.getNumber()) {
+        && unfenced.element().edition.getStretch() == stretch
+        && unfenced.element().edition.getNumber() <= fenced) {
       Change change = unfenced.remove().change;
       end(change, () -> change.done.complete(null));
     }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
@@ -386,14 +387,15 @@ public final class ConsentClient {
     fence(Edition.newBuilder().setNumber(edition).setStretch(stretch).build(), progress);
   }
 
-  void fence(Edition edition, Consumer<FenceProgress> progress) {
+  /** Gives the newest edition of that stretch which is known to be fenced. */
+  @CanIgnoreReturnValue
+  long fence(Edition edition, Consumer<FenceProgress> progress) {
     long stretch = edition.getStretch();
     long end = System.nanoTime() + forFences.toNanos();
     do {
-      if (turns
-          .of(stretch)
-          .await(edition.getNumber(), oldest -> watch(stretch, oldest, progress))) {
-        return;
+      FenceTurns own = turns.of(stretch);
+      if (own.await(edition.getNumber(), oldest -> watch(stretch, oldest, progress))) {
+        return own.fenced();
       }
     } while (System.nanoTime() - end < 0);
     throw Status.DEADLINE_EXCEEDED
@@ -405,7 +407,7 @@ public final class ConsentClient {
     Edition wanted = Edition.newBuilder().setNumber(edition).setStretch(stretch).build();
     FenceProgress step = call(QUICK, root -> root.fence(wanted));
     progress.accept(step);
-    return step.getFenced() ? edition : 0;
+    return step.getFenced() ? Math.max(edition, step.getReached()) : 0;
   }
 
   /** Says that the roots lack no earlier control plane's choices, so that opt_out may begin. */

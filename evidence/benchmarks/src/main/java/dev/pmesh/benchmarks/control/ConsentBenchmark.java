@@ -12,6 +12,7 @@ import dev.pmesh.protocol.admin.ChoiceImport;
 import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.admin.Outset;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.stores.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,9 +38,13 @@ public final class ConsentBenchmark implements Callable<Integer> {
       """
       purposes: [ads]
       categories: {}
-      destinations: {service: {kind: service, carrier: true}}
       consent: {ads: opt_out}
-      """;
+      destinations:
+        service: {kind: service, carrier: true}
+      """
+          + IntStream.range(0, Traffic.FLOWS)
+              .mapToObj("  table_%d: {kind: table, carrier: true}\n"::formatted)
+              .collect(Collectors.joining());
 
   @Option(names = "--enforcers")
   private int enforcers = 1_800;
@@ -49,6 +56,15 @@ public final class ConsentBenchmark implements Callable<Integer> {
       names = "--imported",
       description = "Withdrawals that are there before the enforcers start.")
   private int imported = 600_000;
+
+  @Option(names = "--blocks", description = "Audited blocks a second, over all enforcers.")
+  private int blocks;
+
+  @Option(
+      names = "--freeze-zone",
+      description =
+          "Adds a round in which the zone of the roots' leader freezes. Use it with --cells 0.")
+  private boolean freezeZone;
 
   @Option(names = "--uuids", description = "Members have these, and not integers.")
   private boolean uuids;
@@ -88,9 +104,16 @@ public final class ConsentBenchmark implements Callable<Integer> {
       // Each enforcer has its own copy, and another while it joins.
       long each = Math.min(uuids ? Long.MAX_VALUE : MEMBERS / 6, imported * 9L);
       fleet.hostHeapMb += (int) ((2 * each * enforcers / Fleet.HOSTS) >> 20);
-      fleet.startEnforcers(enforcers, 0);
+      fleet.panels = freezeZone;
+      fleet.startEnforcers(enforcers, blocks);
       print("mass start, JVMs included: %.0f ms", millis(start, fleet.awaitLeases(version, start)));
       for (int round = 0; round < 3; round++) {
+        round(fleet, consent);
+      }
+      if (freezeZone) {
+        List<Child> zone = fleet.leadersZone(admin);
+        CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
+            .execute(() -> zone.forEach(Child::pause));
         round(fleet, consent);
       }
     }

@@ -8,10 +8,12 @@ import dev.pmesh.control.ControlMain;
 import dev.pmesh.control.NodeJvm;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.internal.link.Site;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.NodeStatus;
 import dev.pmesh.stores.Child;
 import dev.pmesh.stores.Jvm;
 import dev.pmesh.stores.Ports;
@@ -40,6 +42,10 @@ final class Fleet implements AutoCloseable {
   final List<Child> wardens = new ArrayList<>();
   final List<Child> hosts = new ArrayList<>();
   int hostHeapMb = 2048;
+
+  /** Whether each process of enforcers is a machine, in the zone of one of the roots. */
+  boolean panels;
+
   private final Path dir;
   private final Authority authority;
   private final Map<String, String> rootAddresses = members("root");
@@ -111,9 +117,18 @@ final class Fleet implements AutoCloseable {
                 credentials(Role.SERVICE, "service").dir().toString()));
     args.addAll(wardenAddresses);
     for (int i = 0; i < HOSTS; i++) {
+      Map<String, String> site =
+          Map.of(
+              Site.MACHINE,
+              "host" + i,
+              Site.ZONE,
+              "zone" + i % roots.size(),
+              Site.HOST,
+              "127.0.0.1");
       hosts.add(
           Child.start(
-              Jvm.launch("host" + i, dir, hostHeapMb, COLLECTOR, Enforcers.class.getName(), args)));
+              Jvm.launch("host" + i, dir, hostHeapMb, COLLECTOR, Enforcers.class.getName(), args),
+              panels ? site : Map.of()));
     }
   }
 
@@ -166,6 +181,23 @@ final class Fleet implements AutoCloseable {
               host.launch().name() + " broke a fence: " + states.get(i - 1));
         }
       }
+    }
+  }
+
+  /** Once all enforcers have panels: the roots' leader, and the enforcers of its zone. */
+  List<Child> leadersZone(AdminClient admin) throws InterruptedException {
+    while (true) {
+      for (NodeStatus node : admin.status().getNodesList()) {
+        if (node.getRoot().getLeader() && node.getAsRoot().getPanels().getZone() == each * HOSTS) {
+          int zone = List.copyOf(rootAddresses.keySet()).indexOf(node.getNode().getName());
+          List<Child> lost = new ArrayList<>(List.of(roots.get(zone)));
+          IntStream.range(0, HOSTS)
+              .filter(i -> i % roots.size() == zone)
+              .forEach(i -> lost.add(hosts.get(i)));
+          return lost;
+        }
+      }
+      Thread.sleep(500);
     }
   }
 

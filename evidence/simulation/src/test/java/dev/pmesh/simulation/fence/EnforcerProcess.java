@@ -66,6 +66,10 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     }
   }
 
+  boolean isFetching() {
+    return mesh.fetching.contains(address());
+  }
+
   boolean hasLease() {
     return deadline - clock.read() > 0;
   }

@@ -56,6 +56,13 @@ public final class FenceScenario {
     return new FenceScenario(mesh);
   }
 
+  /** The same with editions that cannot be handed over, and that some are slow to get. */
+  public static FenceScenario withLargeEditions(World world) {
+    FenceScenario scenario = withPanels(world);
+    scenario.mesh.large = true;
+    return scenario;
+  }
+
   public void run() {
     changePolicy();
     // Most runs start well, and the others meet faults at the very first founding.
@@ -151,7 +158,24 @@ public final class FenceScenario {
       }
       chaos.ambush(Mark.EDITION_HANDED_OVER, () -> leave(world.pick(mesh.enforcers)));
     }
+    if (mesh.large) {
+      chaos.sometimes(this::fetchSlowly);
+      chaos.sometimes(this::fetchSlowly);
+    }
     return chaos;
+  }
+
+  /** It may begin to ask its signers only after they have said that they are clear. */
+  private void fetchSlowly() {
+    String name = world.pick(mesh.enforcers).name();
+    mesh.fetching.add(name);
+    world.after(world.between(mesh.term, 6 * mesh.term), () -> mesh.fetching.remove(name));
+    if (world.chance(0.5)) {
+      network.cut(
+          world.between(mesh.term, 3 * mesh.term),
+          (from, to) -> from.equals(name) && to.startsWith("enforcer"));
+    }
+    change();
   }
 
   private void leave(Post<? extends HolderProcess> post) {

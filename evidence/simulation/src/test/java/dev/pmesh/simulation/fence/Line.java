@@ -76,7 +76,8 @@ final class Line {
           node,
           () -> {
             unanswered = 0;
-            holder.receive(id, notice);
+            boolean late = node instanceof EnforcerProcess enforcer && enforcer.isFetching();
+            holder.receive(id, late ? notice.toBuilder().clearUpdate().build() : notice);
           });
     }
   }

@@ -33,12 +33,41 @@ public final class LossScenario {
     mesh = new Mesh(world, TERM, TERMS_OF_RESERVE, FenceScenario.Kind.CHOICES, machines);
   }
 
-  public void run() {
+  /** The same with editions that cannot be handed over. One enforcer may be slow to get them. */
+  public void runWithLargeEditions() {
+    mesh.large = true;
+    warmUp();
+    Post<EnforcerProcess> one = world.pick(mesh.enforcers);
+    if (world.chance(0.3)) {
+      lose(placedLike(one, Signer::getMachine));
+      return;
+    }
+    mesh.fetching.add(one.name());
+    for (long left = world.between(TERM, 6 * TERM); left > 0; left -= 100 * MILLI) {
+      if (!one.node().hasLease()) {
+        world.fail("early stop: " + one.name() + " while it fetches an edition");
+      }
+      world.run(100 * MILLI);
+    }
+    mesh.fetching.clear();
+    changing = false;
+    long committed = mesh.checker.newest();
+    world.await(
+        SLOWEST_ACKNOWLEDGEMENT,
+        SECOND,
+        () -> mesh.checker.acknowledged() < committed ? "a fence waits for " + one.name() : null);
+  }
+
+  private void warmUp() {
     world.await(10 * TERM, SECOND, () -> mesh.checker.acknowledged() > 0 ? null : change());
     world.run(8 * TERM + world.between(0, 3 * TERM));
     changing = true;
     keepChanging();
     world.run(SECOND);
+  }
+
+  public void run() {
+    warmUp();
     if (world.chance(0.2)) {
       Post<EnforcerProcess> newcomer = world.pick(mesh.enforcers);
       newcomer.node().leave(() -> newcomer.restart(MILLI));

@@ -53,6 +53,12 @@ final class Mesh {
   /** Whether editions are too large to be handed over. */
   boolean bulky;
 
+  /** Whether wardens leave editions unsigned, as they do large ones. */
+  boolean large;
+
+  /** The enforcers that get grants, but whose editions are still on their way. */
+  final Set<String> fetching = new HashSet<>();
+
   String lastFounder = "";
   final Restore restore = new Restore(this);
 

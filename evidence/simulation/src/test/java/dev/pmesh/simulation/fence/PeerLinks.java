@@ -91,6 +91,9 @@ final class PeerLinks implements Cosigner.Peers {
 
   private void receive(SliceReply reply) {
     answeredAt.put(reply.getSigner(), mesh.world.now());
+    if (reply.hasLowerFloor()) {
+      node.mark(Mark.SLICE_FOR_A_LAGGARD);
+    }
     long before = holder.policy().edition();
     cosigner.receive(mesh.bulky ? reply.toBuilder().clearHandOver().build() : reply);
     if (holder.policy().edition() > before) {

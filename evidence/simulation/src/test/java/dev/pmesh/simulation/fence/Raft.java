@@ -67,6 +67,11 @@ final class Raft {
         : new Farewells.Ending(last.voters().all(), last.index());
   }
 
+  boolean canElect(Set<Long> incarnations) {
+    return last == null
+        || last.voters().agree(seat -> incarnations.contains(seat.getIncarnation()));
+  }
+
   Ledger.@Nullable View view() {
     return applied == null ? null : applied.view();
   }

@@ -218,7 +218,8 @@ final class RootProcess extends Node {
 
   private void poll() {
     mesh.roots.stream().filter(post -> !post.name().equals(name)).forEach(this::probe);
-    if (leaderWatch.isStuck(report(), reports.values(), nanos())) {
+    if (leaderWatch.isStuck(
+        report(), reports.values(), running -> raft == null || raft.canElect(running), nanos())) {
       log(() -> "no leader");
       restart();
     }

@@ -20,7 +20,9 @@ final class WardenProcess extends HolderProcess {
 
   @Override
   protected void start() {
-    warden.signWith(PeerLinks.NOTARY);
+    if (!mesh.large) {
+      warden.signWith(PeerLinks.NOTARY);
+    }
     if (mesh.witnessed) {
       new Testimony(mesh, this, warden).start();
     }

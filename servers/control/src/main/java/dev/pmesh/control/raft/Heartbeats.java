@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,14 @@ final class Heartbeats implements AutoCloseable {
         throw new InterruptedIOException();
       }
     }
+  }
+
+  /** The followers, those with most entries on their disks first. */
+  synchronized List<FollowerInfo> followers() {
+    // Read once, as the indexes move while they are sorted.
+    Map<FollowerInfo, Long> stored = new HashMap<>();
+    lines.values().forEach(line -> stored.put(line.follower, line.follower.getMatchIndex()));
+    return stored.keySet().stream().sorted(Comparator.comparing(stored::get).reversed()).toList();
   }
 
   @Override

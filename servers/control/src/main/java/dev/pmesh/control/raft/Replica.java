@@ -70,6 +70,7 @@ public final class Replica implements AutoCloseable {
   private final RaftServer.Division division;
   private final Tempo tempo;
   private final RaftTransport transport;
+  private final OwnDisk ownDisk;
   private final RaftGroupName group;
   private final RaftGroupId groupId;
   private volatile boolean failedASnapshot;
@@ -116,6 +117,7 @@ public final class Replica implements AutoCloseable {
       RootDisk.sync(store);
       tempo = Tempo.govern(division);
       transport.follow(tempo);
+      ownDisk = new OwnDisk(division, transport);
     } catch (IOException | RuntimeException e) {
       transport.close();
       server.close();
@@ -176,16 +178,20 @@ public final class Replica implements AutoCloseable {
         Objects.requireNonNullElse(
             division.getRaftLog().getLastEntryTermIndex(), machine.getLastAppliedTermIndex());
     if (leader != null) {
-      server.startLeaderElection(
-          StartLeaderElectionRequestProto.newBuilder()
-              .setServerRequest(
-                  RaftRpcRequestProto.newBuilder()
-                      .setRequestorId(leader.toByteString())
-                      .setReplyId(server.getId().toByteString())
-                      .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
-              .setLeaderLastEntry(last.toProto())
-              .build());
+      server.startLeaderElection(takeOver(groupId, leader, server.getId(), last));
     }
+  }
+
+  static StartLeaderElectionRequestProto takeOver(
+      RaftGroupId group, RaftPeerId leader, RaftPeerId successor, TermIndex last) {
+    return StartLeaderElectionRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(leader.toByteString())
+                .setReplyId(successor.toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(group.toByteString())))
+        .setLeaderLastEntry(last.toProto())
+        .build();
   }
 
   public com.google.protobuf.ByteString deliver(RaftCall call) throws IOException {
@@ -314,6 +320,17 @@ public final class Replica implements AutoCloseable {
     submit(Ledger.command().setRoster(roster).build());
   }
 
+  /** Whether these incarnations have enough votes, by the configuration that this one knows. */
+  public boolean canElect(Set<Long> incarnations) {
+    RaftConfiguration known = division.getRaftConf();
+    return Stream.of(known.getCurrentPeers(), known.getPreviousPeers())
+        .filter(voters -> !voters.isEmpty())
+        .allMatch(
+            voters ->
+                voters.stream().filter(v -> incarnations.contains(seat(v).getIncarnation())).count()
+                    > voters.size() / 2);
+  }
+
   /** Call after {@link #close}. */
   public Farewells.Ending ending() {
     RaftConfiguration last = division.getRaftConf();
@@ -330,10 +347,23 @@ public final class Replica implements AutoCloseable {
     machine.release();
   }
 
-  private static RaftClientReply await(CompletableFuture<RaftClientReply> pending)
-      throws IOException {
+  private RaftClientReply watch(CompletableFuture<RaftClientReply> pending)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    for (long looks = PATIENCE.dividedBy(OwnDisk.BETWEEN_LOOKS); ; looks--) {
+      try {
+        return pending.get(OwnDisk.BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (looks <= 1) {
+          throw e;
+        }
+        ownDisk.look();
+      }
+    }
+  }
+
+  private RaftClientReply await(CompletableFuture<RaftClientReply> pending) throws IOException {
     try {
-      RaftClientReply reply = pending.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+      RaftClientReply reply = watch(pending);
       if (!reply.isSuccess()) {
         throw new IOException("Raft did not commit: " + reply.getException());
       }

@@ -5,6 +5,7 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.rpc.Access;
+import dev.pmesh.control.rpc.SharedRead;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.wire.Age;
 import dev.pmesh.protocol.wire.Ages;
@@ -37,7 +38,8 @@ final class Consensus {
 
   private final Supplier<Incarnation> current;
   private final Channels channels;
-  private final SharedRead registryReads = new SharedRead(this::read, BETWEEN_REGISTRY_READS);
+  private final SharedRead<Ledger> registryReads =
+      new SharedRead<>(this::read, BETWEEN_REGISTRY_READS);
 
   Consensus(Supplier<Incarnation> current, Channels channels) {
     this.current = current;

@@ -44,11 +44,17 @@ final class ConsentFence {
     if (ledger.inForce().edition() < edition) {
       throw new IOException("the roots have no edition " + edition);
     }
-    if (!turns.of(history.getCurrent()).await(edition, oldest -> watch(ledger, oldest))) {
+    FenceTurns current = turns.of(history.getCurrent());
+    if (!current.await(edition, oldest -> watch(ledger, oldest))) {
       return latest;
     }
     openTables.requireForChoices(ledger);
-    return FenceProgress.newBuilder().setFenced(true).build();
+    // The later editions of a stretch that has ended may be lost.
+    boolean sameStretch = wanted.getStretch() == history.getCurrent();
+    return FenceProgress.newBuilder()
+        .setFenced(true)
+        .setReached(sameStretch ? current.fenced() : edition)
+        .build();
   }
 
   private long watch(Ledger ledger, long edition) {

@@ -6,6 +6,7 @@ import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.FormatCheck;
 import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.control.rpc.SharedRead;
 import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.tls.Role;
@@ -24,13 +25,13 @@ import java.time.Duration;
 /** Members' choices, as any root serves them. {@link Access} has checked the caller's role. */
 final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
   private final Consensus consensus;
-  private final SharedRead reads;
+  private final SharedRead<Ledger> reads;
   private final ConsentDesk desk;
   private final ConsentFence fence;
   private final MemberReports reports;
 
   ConsentService(Consensus consensus, ConsentDesk desk, ConsentFence fence, MemberReports reports) {
-    this.reads = new SharedRead(consensus::read, Duration.ofMillis(50));
+    this.reads = new SharedRead<>(consensus::read, Duration.ofMillis(50));
     this.consensus = consensus;
     this.desk = desk;
     this.fence = fence;

@@ -14,6 +14,7 @@ import dev.pmesh.protocol.wire.Roster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ final class Granting {
   private final Monitor clearing = new Monitor();
   private final Root root = new Root(System::nanoTime, this::setClear);
   private final LeaseEndpoint endpoint = new LeaseEndpoint(root, thread);
+  private final AtomicBoolean stale = new AtomicBoolean();
   private volatile long clear;
   private volatile Roster roster = Roster.getDefaultInstance();
   private @Nullable Replica replica;
@@ -80,7 +82,13 @@ final class Granting {
   }
 
   void ledgerChanged() {
-    thread.execute(this::publish);
+    if (!stale.getAndSet(true)) {
+      thread.execute(
+          () -> {
+            stale.set(false);
+            publish();
+          });
+    }
   }
 
   private void publish() {

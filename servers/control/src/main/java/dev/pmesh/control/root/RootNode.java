@@ -39,8 +39,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -253,7 +255,9 @@ public final class RootNode implements Closeable {
     }
     succeedADeadLeader();
     directory().ifPresent(directory -> peers.relocate(directory.getRoster()));
-    if (leaderWatch.isStuck(report(), peers.reports(), System.nanoTime())) {
+    Predicate<Set<Long>> canElect =
+        running -> current.replica().map(replica -> replica.canElect(running)).orElse(true);
+    if (leaderWatch.isStuck(report(), peers.reports(), canElect, System.nanoTime())) {
       throw new IOException("the roots that answer cannot elect a leader");
     }
     List<RootReport> others = peers.reports();

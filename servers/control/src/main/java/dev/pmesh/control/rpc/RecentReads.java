@@ -7,6 +7,7 @@ import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import io.grpc.Context;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -14,15 +15,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Answers a get that allows some age from a read that began no longer ago. The roots' work for a
- * key that every enforcer polls then does not grow with the fleet.
+ * Answers a get that allows some age from a read that began no longer ago, and gets that allow none
+ * from the next read of their key. The roots' work for a key that every enforcer asks for then does
+ * not grow with the fleet.
  */
 final class RecentReads implements RegistryService.Backend {
   private static final int MAX_KEYS = 16;
+  private static final int MAX_FRESH_KEYS = 1_024;
+  private static final Duration BETWEEN_FRESH_READS = Duration.ofMillis(25);
 
   private final RegistryService.Backend backend;
   private final LongSupplier clock;
   private final Cache<String, Read> reads = CacheBuilder.newBuilder().maximumSize(MAX_KEYS).build();
+
+  private final Cache<RegistryRequest, SharedRead<RegistryReply>> fresh =
+      CacheBuilder.newBuilder().maximumSize(MAX_FRESH_KEYS).build();
 
   private record Read(long beganNanos, CompletableFuture<RegistryReply> reply) {}
 
@@ -34,8 +41,15 @@ final class RecentReads implements RegistryService.Backend {
 
   @Override
   public RegistryReply call(RegistryRequest request) throws IOException {
-    if (!request.hasGet() || request.getMaxAgeMillis() <= 0) {
+    if (!request.hasGet()) {
       return backend.call(request);
+    }
+    if (request.getMaxAgeMillis() <= 0) {
+      return fresh
+          .asMap()
+          .computeIfAbsent(
+              request, same -> new SharedRead<>(() -> backend.call(same), BETWEEN_FRESH_READS))
+          .get();
     }
     Read own = new Read(clock.getAsLong(), new CompletableFuture<>());
     long oldest = own.beganNanos - TimeUnit.MILLISECONDS.toNanos(request.getMaxAgeMillis());

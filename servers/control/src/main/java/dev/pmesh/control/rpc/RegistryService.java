@@ -37,6 +37,10 @@ public final class RegistryService extends RegistryGrpc.RegistryImplBase {
         out,
         () -> {
           check(request);
+          if (request.hasFiling() && Access.caller().role() == Role.CONTROL) {
+            // Fences wait for these, and a warden has only a few under way.
+            return backend.call(request);
+          }
           if (!calls.tryAcquire()) {
             throw new IOException("too many registry calls at once");
           }

@@ -32,6 +32,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -55,6 +56,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -225,6 +227,51 @@ class ReplicaTest {
       readers.shutdownNow();
       server.shutdownNow();
     }
+  }
+
+  @Test
+  void aLeaderWhoseOwnDiskStallsHasAnotherTakeOver() throws Exception {
+    Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    Credentials credentials = credentials();
+    Server server = serve(credentials, postTo(replicas, call -> true));
+    List<Seat> seats = Stream.of("a", "b", "c").map(n -> seat(n, server.getPort(), 1)).toList();
+    CountDownLatch recovered = new CountDownLatch(1);
+    try (Channels channels = new Channels(credentials)) {
+      for (Seat seat : seats) {
+        Path store = dir.resolve(seat.getName());
+        replicas.put(
+            "1_" + seat.getName(),
+            new Replica(seat, group(1), seed(1, seats), store, channels, () -> {}));
+      }
+      Replica stalled = settledLeader(replicas.values().toArray(Replica[]::new));
+      List<Replica> others = replicas.values().stream().filter(r -> !r.equals(stalled)).toList();
+
+      // Ratis runs this on the thread that writes its log, after each flush.
+      Object log = ((RaftServer.Division) field(stalled, "division").get(stalled)).getRaftLog();
+      Object writer = field(log, "fileLogWorker").get(log);
+      Runnable stall = () -> Uninterruptibles.awaitUninterruptibly(recovered);
+      field(writer, "submitUpdateCommitEvent").set(writer, stall);
+      Command write = Ledger.command().setSettled(2).build();
+      await()
+          .atMost(LONG)
+          .ignoreException(IOException.class)
+          .until(
+              () -> others.stream().anyMatch(Replica::isLeader) || stalled.submit(write) == null);
+
+      assertThat(onLeader(others, write).getIndex()).isPositive();
+    } finally {
+      recovered.countDown();
+      for (Replica replica : replicas.values()) {
+        replica.close();
+      }
+      server.shutdownNow();
+    }
+  }
+
+  private static Field field(Object of, String name) throws NoSuchFieldException {
+    Field field = of.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   private static Outcome onLeader(List<Replica> roots, Command command) {

@@ -8,6 +8,13 @@ import com.google.protobuf.Empty;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RecentReadsTest {
@@ -40,6 +47,35 @@ class RecentReadsTest {
     assertThatThrownBy(() -> get("a", 250)).isInstanceOf(IOException.class).hasMessage("no leader");
     down = false;
     assertThat(get("a", 250)).isEqualTo("a at 0");
+  }
+
+  /** As when every guard has a new version of the policy. */
+  @Test
+  void aCrowdThatAllowsNoAgeSharesReadsThatBeginAfterEachCall() throws Exception {
+    int crowd = 200;
+    AtomicLong begun = new AtomicLong();
+    var shared =
+        new RecentReads(
+            request -> RegistryReply.newBuilder().setAnnouncement(begun.incrementAndGet()).build(),
+            System::nanoTime);
+    var get = RegistryRequest.newBuilder().setKey("a").setGet(Empty.getDefaultInstance()).build();
+    CyclicBarrier together = new CyclicBarrier(crowd);
+    Callable<Boolean> caller =
+        () -> {
+          together.await();
+          long before = begun.get();
+          return shared.call(get).getAnnouncement() > before;
+        };
+
+    ExecutorService pool = Executors.newFixedThreadPool(crowd);
+    try {
+      for (Future<Boolean> fresh : pool.invokeAll(Collections.nCopies(crowd, caller))) {
+        assertThat(fresh.get()).isTrue();
+      }
+    } finally {
+      pool.shutdown();
+    }
+    assertThat(begun).hasValueLessThan(crowd);
   }
 
   private String get(String key, int maxAgeMillis) throws IOException {

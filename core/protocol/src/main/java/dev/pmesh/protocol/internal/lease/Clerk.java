@@ -5,10 +5,11 @@ import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.Reserve;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** Carries enforcers' requests from a warden to the roots' log in batches, and reserves back. */
 public final class Clerk {
   private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Reports that no fence can use yet, since others are missing, wait this long for those. */
+  private static final long INCOMPLETE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int MOST_UNDER_WAY = 2;
 
   private static final int LARGEST_BATCH = 2_000;
 
@@ -29,6 +35,8 @@ public final class Clerk {
 
   /** Mere renewals wait for company, for this part of a reserve. */
   private static final int ROUNDS_A_RESERVE = 30;
+
+  private static final long NOTHING = Long.MAX_VALUE;
 
   /** The way to the roots. */
   public interface Courier {
@@ -48,9 +56,15 @@ public final class Clerk {
       this.out = out;
     }
 
-    private boolean hasNews() {
-      return latest.getDrained() != filed.getDrained()
-          || latest.getClear() != filed.getClear()
+    /** The oldest edition that the log has of this holder and that its last request raises. */
+    private long reportsPast() {
+      return Math.min(
+          latest.getDrained() != filed.getDrained() ? filed.getDrained() : NOTHING,
+          latest.getClear() != filed.getClear() ? filed.getClear() : NOTHING);
+    }
+
+    private boolean hasOtherNews() {
+      return filed.getDrained() == 0
           || latest.getSerial() != filed.getSerial()
           || latest.getHeard() != filed.getHeard()
           || latest.getFollows() != filed.getFollows();
@@ -63,7 +77,10 @@ public final class Clerk {
   private final Set<Client> waiting = new LinkedHashSet<>();
   private final Set<Long> departed = new LinkedHashSet<>();
   private boolean urgent;
-  private boolean busy;
+  private long reportsPast = NOTHING;
+  private long reportedAt;
+  private long filedClear;
+  private int underWay;
   private boolean failed;
   private @Nullable Long answeredAt;
 
@@ -82,35 +99,54 @@ public final class Clerk {
       waiting.remove(client);
       departed.add(request.getHolder());
       urgent = true;
-    } else if (request.getDrained() > 0 && (client.hasNews() || request.hasReserveNanos())) {
+    } else if (request.getDrained() > 0
+        && (client.reportsPast() != NOTHING
+            || client.hasOtherNews()
+            || request.hasReserveNanos())) {
       waiting.add(client);
-      urgent |= client.hasNews();
+      urgent |= client.hasOtherNews();
+      if (reportsPast == NOTHING) {
+        reportedAt = clock.getAsLong();
+      }
+      reportsPast = Math.min(reportsPast, client.reportsPast());
     }
   }
 
   /**
    * Sends a batch if one is due.
    *
-   * @param complete whether all enforcers have reported the newest version
+   * @param clear the newest edition that all enforcers have reported
+   * @param complete whether that is the newest of all
    * @param granting whether this warden may give anything now
    */
-  void work(long reserveNanos, boolean complete, boolean granting) {
-    if (busy || (waiting.isEmpty() && departed.isEmpty())) {
-      return;
-    }
-    long pause = !urgent ? reserveNanos / ROUNDS_A_RESERVE : complete && !failed ? 0 : PACE_NANOS;
-    if (answeredAt == null || clock.getAsLong() - answeredAt >= pause) {
+  void work(long reserveNanos, long clear, boolean complete, boolean granting) {
+    if (!(waiting.isEmpty() && departed.isEmpty()) && isDue(reserveNanos, clear, complete)) {
+      filedClear = clear;
       send(granting);
     }
   }
 
+  private boolean isDue(long reserveNanos, long clear, boolean complete) {
+    boolean holdsUpAFence = reportsPast < clear;
+    if (underWay > 0) {
+      return underWay < MOST_UNDER_WAY && !failed && holdsUpAFence && clear > filedClear;
+    }
+    long now = clock.getAsLong();
+    boolean pressing = urgent || holdsUpAFence;
+    if (answeredAt == null || (!failed && (holdsUpAFence || (urgent && complete)))) {
+      return true;
+    }
+    return now - answeredAt >= (pressing ? PACE_NANOS : reserveNanos / ROUNDS_A_RESERVE)
+        || (reportsPast != NOTHING && now - reportedAt >= INCOMPLETE_NANOS);
+  }
+
   boolean hasUrgentNews() {
-    return urgent || busy;
+    return urgent || underWay > 0 || reportsPast != NOTHING;
   }
 
   private void send(boolean granting) {
     Filing.Builder filing = Filing.newBuilder().addAllDeparted(departed);
-    List<Client> clients = new ArrayList<>();
+    Map<Client, LeaseRequest> clients = new LinkedHashMap<>();
     Set<Long> holders = new HashSet<>();
     int bytes = 0;
     for (Client client : waiting) {
@@ -121,9 +157,9 @@ public final class Clerk {
       if (!holders.add(client.latest.getHolder())) {
         continue;
       }
-      clients.add(client);
       LeaseRequest request = client.latest;
       client.filed = granting ? request : request.toBuilder().clearReserveNanos().build();
+      clients.put(client, client.filed);
       Filing.Report.Builder report = filing.addReportsBuilder().setHolder(request.getHolder());
       report.setDrained(request.getDrained()).setHeard(request.getHeard());
       report.setClear(request.getClear());
@@ -136,33 +172,36 @@ public final class Clerk {
       }
       bytes += report.build().getSerializedSize();
     }
-    clients.forEach(waiting::remove);
+    clients.keySet().forEach(waiting::remove);
     departed.clear();
     urgent = !waiting.isEmpty();
-    busy = true;
+    reportsPast = NOTHING;
+    underWay++;
     courier.file(filing.build(), receipt -> answered(clients, filing.getDepartedList(), receipt));
   }
 
-  private void answered(List<Client> clients, List<Long> gone, @Nullable Receipt receipt) {
-    busy = false;
+  private void answered(
+      Map<Client, LeaseRequest> clients, List<Long> gone, @Nullable Receipt receipt) {
+    underWay--;
     failed = receipt == null;
     answeredAt = clock.getAsLong();
     if (receipt == null) {
       // One that is alive asks again. One that has died must get no reserve after a long outage.
-      clients.forEach(
-          client -> client.latest = client.latest.toBuilder().clearReserveNanos().build());
-      waiting.addAll(clients);
+      clients
+          .keySet()
+          .forEach(client -> client.latest = client.latest.toBuilder().clearReserveNanos().build());
+      waiting.addAll(clients.keySet());
       departed.addAll(gone);
       urgent = true;
     } else {
       Set<Long> catchingUp = Set.copyOf(receipt.getCatchingUpList());
-      clients.forEach(client -> deliver(client, receipt, catchingUp));
+      clients.forEach((client, asked) -> deliver(client, asked, receipt, catchingUp));
     }
     onIdle.run();
   }
 
-  private static void deliver(Client client, Receipt receipt, Set<Long> catchingUp) {
-    LeaseRequest asked = client.filed;
+  private static void deliver(
+      Client client, LeaseRequest asked, Receipt receipt, Set<Long> catchingUp) {
     if (asked.hasReserveNanos()
         && (asked.getDrained() == receipt.getVersion() || catchingUp.contains(asked.getHolder()))
         && asked.getHeard() == receipt.getAnnouncement()) {

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.internal.lease;
 
+import com.google.common.primitives.Longs;
 import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Directory;
@@ -43,6 +44,11 @@ public final class Cosigner {
   private final PanelSearch search;
   private final GrantBook signatures = new GrantBook();
   private final KeptNotices notices = new KeptNotices();
+  private final Gaps gaps = new Gaps();
+
+  /** The newest edition that it has said it is clear for. */
+  private long promised;
+
   private boolean hasDirectory;
   private boolean allowed;
   private boolean leaving;
@@ -75,13 +81,35 @@ public final class Cosigner {
         SliceReply.newBuilder().setHolder(request.getHolder()).setSigner(self.getHolder());
     if (request.hasSentNanos()) {
       Position floor = holder.position();
+      long lowest = floor.getEdition();
+      if (mayLag(request)) {
+        lowest = request.getHeld();
+        reply.setLowerFloor(lowest);
+      }
       long expiry = grantorClock.getAsLong() + Panels.SLICE_NANOS;
-      signatures.record(
-          new GrantBook.Entry(0, Reader.getDefaultInstance(), floor.getEdition(), expiry));
+      signatures.record(new GrantBook.Entry(0, Reader.getDefaultInstance(), lowest, expiry));
       reply.setSentNanos(request.getSentNanos()).addAllHandOver(notices.lackedBy(request));
       reply.setStretch(floor.getStretch()).setFloor(floor.getEdition());
     }
     return Optional.of(reply.build());
+  }
+
+  /**
+   * An asker that must get a large edition from a warden goes on with the one that it has, and
+   * fences wait for it. One that alone has no warden would keep them waiting in vain.
+   */
+  private boolean mayLag(SliceRequest asker) {
+    return asker.hasInTouch()
+        && asker.getHeld() >= promised
+        && gaps.haveOneAfter(asker.getHeld(), grantorClock.getAsLong())
+        && (asker.getInTouch() || isShortOfGrants());
+  }
+
+  /** Call it before the edition is reported. */
+  void installed(long before, long edition) {
+    if (before > 0 && !notices.leadsTo(edition)) {
+      gaps.add(before, edition, grantorClock.getAsLong());
+    }
   }
 
   /** Takes a reply from the very signer that it names. */
@@ -91,7 +119,7 @@ public final class Cosigner {
     }
     search.answered(reply.getSigner());
     reply.getHandOverList().forEach(this::takeOver);
-    if (reply.hasSentNanos() && hasReached(Histories.at(reply.getStretch(), reply.getFloor()))) {
+    if (reply.hasSentNanos() && hasReached(reply)) {
       panel.signed(reply.getSigner(), reply.getSentNanos());
       holder.extend();
     }
@@ -114,21 +142,25 @@ public final class Cosigner {
     if (isShortOfGrants() && holder.reserve().remaining(now) > 0) {
       for (Signer signer : search.known().values()) {
         if (panel.current().getSignersList().contains(signer.getHolder())) {
-          peers.send(signer, request(signer).setSentNanos(now).build());
+          peers.send(
+              signer, request(signer).setSentNanos(now).setInTouch(holder.isInTouch()).build());
         }
       }
     }
   }
 
   /** Rule 5 for a signer: none of its signatures allows anything older than this edition. */
-  long clear(long drained) {
-    return Math.min(drained, signatures.lowestFloor(grantorClock.getAsLong()));
+  private long promiseClear(long drained) {
+    long now = grantorClock.getAsLong();
+    long clear = Longs.min(drained, signatures.lowestFloor(now), gaps.heldBack(now));
+    promised = Math.max(promised, clear);
+    return clear;
   }
 
   /** Signs no more, and says whether all its signatures have run out. */
   boolean leave() {
     leaving = true;
-    return clear(Long.MAX_VALUE) == Long.MAX_VALUE;
+    return signatures.lowestFloor(grantorClock.getAsLong()) == Long.MAX_VALUE;
   }
 
   void keep(SignedNotice signed, LeaseNotice notice) {
@@ -157,7 +189,7 @@ public final class Cosigner {
   void addTo(LeaseRequest.Builder request) {
     request.setListens(true);
     if (allowed) {
-      request.setClear(clear(request.getDrained())).setSerial(panel.serial());
+      request.setClear(promiseClear(request.getDrained())).setSerial(panel.serial());
       if (request.hasReserveNanos()) {
         request.setPanel(
             PanelRequest.newBuilder()
@@ -176,10 +208,12 @@ public final class Cosigner {
   }
 
   /** Rule 9: editions compare only within one history. */
-  private boolean hasReached(Position floor) {
+  private boolean hasReached(SliceReply reply) {
+    Position signer = Histories.at(reply.getStretch(), reply.getFloor());
+    long floor = reply.hasLowerFloor() ? reply.getLowerFloor() : reply.getFloor();
     Stretches history = holder.directory().getStretches();
-    return holder.policy().edition() >= floor.getEdition()
-        && Histories.contains(history, floor)
+    return holder.policy().edition() >= floor
+        && Histories.contains(history, signer)
         && Histories.contains(history, holder.position());
   }
 

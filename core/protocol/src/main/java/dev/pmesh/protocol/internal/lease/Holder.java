@@ -64,6 +64,7 @@ public final class Holder {
   private ByteString sealKey = ByteString.EMPTY;
   private long witnessedRevision;
   private long nextFetch;
+  private long piecesUntil;
   private long longestSpan;
   private Fetch fetch = Fetch.DELTA;
   private @Nullable Cosigner cosigner;
@@ -86,6 +87,7 @@ public final class Holder {
     this.reserving = quorum == Quorum.ANY_WARDEN;
     this.user = user;
     this.nextFetch = clock.getAsLong();
+    this.piecesUntil = nextFetch;
   }
 
   /**
@@ -339,13 +341,27 @@ public final class Holder {
     }
     fetch = Fetch.DELTA;
     nextFetch = clock.getAsLong();
+    if (cosigner != null) {
+      cosigner.installed(before.getEdition(), policy.edition());
+    }
+    boolean drainsSlowly = drained < before.getEdition();
     user.drain(policy.edition());
+    if (drainsSlowly) {
+      // Or its grantors would take it for slow to install, and hold later editions back.
+      broadcast(request().build());
+    }
     return true;
   }
 
   /** A large update is arriving in pieces, so no grantor is asked for it again just yet. */
   public void expectUpdate() {
     nextFetch = clock.getAsLong() + 4 * FETCH_PATIENCE_NANOS;
+    piecesUntil = nextFetch;
+  }
+
+  /** Whether a grantor serves it, if only with an edition that it has yet to install. */
+  boolean isInTouch() {
+    return remainingNanos(Long.MAX_VALUE) > 0 || piecesUntil - clock.getAsLong() > 0;
   }
 
   /** One grantor at a time is asked, as a whole policy can be large. */

@@ -51,6 +51,11 @@ final class KeptNotices {
     }
   }
 
+  /** Whether it has an update that leads to this edition. A hint leads nowhere. */
+  boolean leadsTo(long edition) {
+    return !updates.subMap(new Step(edition, 0), new Step(edition, edition)).isEmpty();
+  }
+
   /** What brings the asker up to date. As from a warden, no edition goes ahead of its directory. */
   List<SignedNotice> lackedBy(SliceRequest asker) {
     List<SignedNotice> lacked =

@@ -5,8 +5,10 @@ import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.RootReport.Phase;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
  */
 public final class LeaderWatch {
   private static final int TERMS_OF_PATIENCE = 10;
-  private static final int TERMS_FOR_THE_SILENT = 2;
+  private static final int TERMS_WITH_NO_MAJORITY = 2;
 
   private final int roots;
   private boolean leaderless;
@@ -29,8 +31,16 @@ public final class LeaderWatch {
     this.roots = roots;
   }
 
-  /** Whether this root should restart. Call it with each new set of reports. */
-  public boolean isStuck(RootReport self, Collection<RootReport> others, long nowNanos) {
+  /**
+   * Whether this root should restart. Call it with each new set of reports.
+   *
+   * @param canElect whether these incarnations are a majority of this root's Raft configuration
+   */
+  public boolean isStuck(
+      RootReport self,
+      Collection<RootReport> others,
+      Predicate<Set<Long>> canElect,
+      long nowNanos) {
     boolean all = others.size() == roots - 1;
     List<RootReport> heard = Stream.concat(Stream.of(self), others.stream()).toList();
     if (!leaderless) {
@@ -40,7 +50,9 @@ public final class LeaderWatch {
         all
             ? self.getPhase() == Phase.MEMBER && heard.stream().noneMatch(RootReport::getLeader)
             : self.getPhase() != Phase.WAITING && onlySilenceUpholds(self.getGroup(), heard);
-    long terms = all ? TERMS_OF_PATIENCE : TERMS_FOR_THE_SILENT;
+    Set<Long> running =
+        heard.stream().map(root -> root.getSeat().getIncarnation()).collect(Collectors.toSet());
+    long terms = all && canElect.test(running) ? TERMS_OF_PATIENCE : TERMS_WITH_NO_MAJORITY;
     return leaderless
         && nowNanos - since > terms * TimeUnit.MILLISECONDS.toNanos(self.getTermMillis());
   }

@@ -74,9 +74,13 @@ public final class PolicyShelf {
     return current.edition();
   }
 
+  boolean hasOtherRules(Policy policy) {
+    return policy.version() != current.version();
+  }
+
   void add(Policy policy) {
     kept.put(policy.edition(), new Kept(policy.compiled(), policy.choices().mark()));
-    boolean newRules = policy.version() != current.version();
+    boolean newRules = hasOtherRules(policy);
     while (kept.size() > EDITIONS_KEPT
         || (newRules
             && kept.values().stream().mapToLong(one -> one.version()).distinct().count()

@@ -163,7 +163,7 @@ public final class Warden extends Grantor {
     long clear = clear();
     holder.drained(isStray(remembered) ? 0 : Math.min(clear, saved));
     long reserveNanos = TimeUnit.MILLISECONDS.toNanos(directory().getReserveMillis());
-    clerk.work(reserveNanos, clear == version(), isCaughtUp());
+    clerk.work(reserveNanos, clear, clear == version(), isCaughtUp());
     // Rule 6: only after all that it handed down has ended.
     if (leaving && !left && !hasUnexpiredGrants()) {
       left = true;

@@ -53,9 +53,12 @@ public final class FenceTurns {
         endTurn(oldest, reached);
       }
     }
-    synchronized (this) {
-      return fenced >= edition;
-    }
+    return fenced() >= edition;
+  }
+
+  /** The newest edition that any watch has seen fenced. */
+  public synchronized long fenced() {
+    return fenced;
   }
 
   /** The edition that the caller is to watch, or zero if its wait is over. */

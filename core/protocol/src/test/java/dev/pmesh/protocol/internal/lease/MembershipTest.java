@@ -74,12 +74,30 @@ class MembershipTest {
     List<RootReport> all = List.of(member(B, roster).build(), waiting(NEW_C).build());
     LeaderWatch watch = new LeaderWatch(3);
 
-    assertThat(watch.isStuck(self, all.subList(0, 1), 0)).isFalse();
-    assertThat(watch.isStuck(self, all.subList(0, 1), SECONDS.toNanos(60))).isFalse();
-    assertThat(watch.isStuck(self, all, SECONDS.toNanos(61))).isFalse();
-    assertThat(watch.isStuck(self, all, SECONDS.toNanos(72))).isTrue();
-    assertThat(watch.isStuck(self.toBuilder().setLeader(true).build(), all, SECONDS.toNanos(73)))
+    assertThat(watch.isStuck(self, all.subList(0, 1), any -> true, 0)).isFalse();
+    assertThat(watch.isStuck(self, all.subList(0, 1), any -> true, SECONDS.toNanos(60))).isFalse();
+    assertThat(watch.isStuck(self, all, any -> true, SECONDS.toNanos(61))).isFalse();
+    assertThat(watch.isStuck(self, all, any -> true, SECONDS.toNanos(72))).isTrue();
+    assertThat(
+            watch.isStuck(
+                self.toBuilder().setLeader(true).build(), all, any -> true, SECONDS.toNanos(73)))
         .isFalse();
+  }
+
+  /** A process that contended for B's seat was admitted, and has restarted since, as has C. */
+  @Test
+  void aConfigurationThatHasNoRunningMajorityIsGivenUpSooner() {
+    Roster roster = roster(1, A, B, C);
+    RootReport self = member(A, roster).setTermMillis(1_000).build();
+    List<RootReport> all = List.of(member(B, roster).build(), waiting(NEW_C).build());
+    LeaderWatch watch = new LeaderWatch(3);
+    long later = SECONDS.toNanos(3);
+
+    assertThat(watch.isStuck(self, all, running -> false, 0)).isFalse();
+    assertThat(watch.isStuck(self, all, running -> running.contains(B.getIncarnation()), later))
+        .isFalse();
+    assertThat(watch.isStuck(self, all, running -> running.contains(C.getIncarnation()), later))
+        .isTrue();
   }
 
   @Test
@@ -142,8 +160,8 @@ class MembershipTest {
 
   private static boolean isStuckInTheEnd(RootReport self, RootReport... others) {
     LeaderWatch watch = new LeaderWatch(5);
-    assertThat(watch.isStuck(self, List.of(others), 0)).isFalse();
-    return watch.isStuck(self, List.of(others), SECONDS.toNanos(3));
+    assertThat(watch.isStuck(self, List.of(others), any -> true, 0)).isFalse();
+    return watch.isStuck(self, List.of(others), any -> true, SECONDS.toNanos(3));
   }
 
   private static Membership decide(

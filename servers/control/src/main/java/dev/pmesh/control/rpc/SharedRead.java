@@ -1,8 +1,7 @@
-package dev.pmesh.control.root;
+package dev.pmesh.control.rpc;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.pmesh.control.ledger.Ledger;
-import dev.pmesh.control.rpc.Replies;
 import io.grpc.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,22 +14,22 @@ import org.jspecify.annotations.Nullable;
  * Lets callers share linearizable reads, each of which costs a round of heartbeats. A caller only
  * joins a read that has not begun, so it still sees all that was committed before it came.
  */
-final class SharedRead {
-  private final Replies.Answer<Ledger> read;
+public final class SharedRead<T> {
+  private final Replies.Answer<T> read;
   private final Duration spacing;
-  private @Nullable CompletableFuture<Ledger> next;
+  private @Nullable CompletableFuture<T> next;
   private long notBefore = System.nanoTime();
 
   /**
    * Reads begin at least {@code spacing} apart. They may overlap, so a slow one delays no other.
    */
-  SharedRead(Replies.Answer<Ledger> read, Duration spacing) {
+  public SharedRead(Replies.Answer<T> read, Duration spacing) {
     this.read = read;
     this.spacing = spacing;
   }
 
-  Ledger get() throws IOException {
-    CompletableFuture<Ledger> shared;
+  public T get() throws IOException {
+    CompletableFuture<T> shared;
     boolean first;
     long wait;
     synchronized (this) {
@@ -48,11 +47,12 @@ final class SharedRead {
       return shared.join();
     } catch (CompletionException e) {
       Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfUnchecked(cause);
       throw new IOException(cause.getMessage(), cause);
     }
   }
 
-  private void run(CompletableFuture<Ledger> shared) {
+  private void run(CompletableFuture<T> shared) {
     synchronized (this) {
       next = null;
       notBefore = System.nanoTime() + spacing.toNanos();

@@ -1,4 +1,4 @@
-package dev.pmesh.control.root;
+package dev.pmesh.control.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,8 +22,8 @@ class SharedReadTest {
   @Test
   void callersShareReadsButNeverOneThatBeganBeforeThem() throws Exception {
     AtomicLong reads = new AtomicLong();
-    SharedRead shared =
-        new SharedRead(
+    SharedRead<Ledger> shared =
+        new SharedRead<>(
             () ->
                 new Ledger(
                     RootState.newBuilder()
@@ -53,8 +53,8 @@ class SharedReadTest {
 
   @Test
   void aFailedReadFailsItsCallers() {
-    SharedRead shared =
-        new SharedRead(
+    SharedRead<Ledger> shared =
+        new SharedRead<>(
             () -> {
               throw new IOException("no leader");
             },
