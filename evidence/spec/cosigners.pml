@@ -9,6 +9,9 @@
  * A signer that has the new version may still sign for the old one, until it has said that it is
  * clear. It does so for an enforcer that is fetching a large edition.
  *
+ * With RENOUNCING, signers may renounce the first reserve at any time, whatever they have heard. They
+ * then neither leave nor restart, which keeps the states few.
+ *
  * There are two reserves, one after the other, whose panels overlap. Any step may wait for any time
  * or for ever, which covers crashes, cuts and pauses. Times are the ticks that are left.
  *
@@ -53,7 +56,22 @@
 #else
 #define unpromised (!(clear & mine))
 #endif
-#define stopped(r) (!logged[r] || count(clear & panel(r)) >= BLOCKING)
+#ifdef WITHOUT_RENOUNCING_QUIET
+#define unsigned_lately true
+#else
+#define unsigned_lately (oldSignatures[me] == 0)
+#endif
+#ifdef WITHOUT_RENOUNCING_FOR_GOOD
+#define willing true
+#else
+#define willing (!(renounced[askedFor] & mine))
+#endif
+#ifdef WITHOUT_RENOUNCING_BY_NUMBER
+#define done(r) ((clear | renounced[0]) & panel(r))
+#else
+#define done(r) ((clear | renounced[r]) & panel(r))
+#endif
+#define stopped(r) (!logged[r] || count(done(r)) >= BLOCKING)
 
 bool tightened, acknowledged;
 
@@ -63,7 +81,7 @@ bool second;
 byte clear;
 
 /* The signers. A restart makes another incarnation, which no panel names. */
-byte heard, leaving, restarted;
+byte heard, leaving, restarted, renounced[2];
 byte oldSignatures[SIGNERS];
 
 /* The enforcer, with its one request on the way: its time, and who has signed it with which floor. */
@@ -96,11 +114,15 @@ end:
   do
   :: d_step { tightened -> heard = heard | mine }
   /* One that stops in good order signs no more, and is then clear for every version. */
+#ifdef RENOUNCING
+  :: d_step { unsigned_lately && (panel(0) & mine) -> renounced[0] = renounced[0] | mine }
+#else
   :: d_step { leaving == 0 -> leaving = mine }
-  :: d_step { ((heard | leaving) & mine) && original && quiet -> clear = clear | mine }
   :: d_step { restarted == 0 ->
        restarted = mine; heard = heard & ~mine; leaving = leaving & ~mine; oldSignatures[me] = 0 }
-  :: d_step { asked > 0 && named && original ->
+#endif
+  :: d_step { ((heard | leaving) & mine) && original && quiet -> clear = clear | mine }
+  :: d_step { asked > 0 && named && original && willing ->
        if
 #ifndef WITHOUT_FAREWELL
        :: leaving & mine
@@ -111,7 +133,7 @@ end:
             :: else -> signedOld = signedOld | mine; oldSignatures[me] = SLICE
             fi
        fi }
-  :: d_step { asked > 0 && named && original && !(leaving & mine) && unpromised ->
+  :: d_step { asked > 0 && named && original && willing && !(leaving & mine) && unpromised ->
        signedOld = signedOld | mine; oldSignatures[me] = SLICE }
   od
 }

@@ -19,7 +19,7 @@ public enum Format {
   LABEL("label", 1, 1, SERVICE),
   POLICY("policy", 1, 1, SERVICE),
   CHOICES("choices", 2, 3, SERVICE),
-  LEASES("leases", 1, 2, SERVICE),
+  LEASES("leases", 1, 3, SERVICE),
   KAFKA_HEADER("kafka-header", 3, 3, SERVICE),
   SQL_SCHEMA("sql-schema", 6, 7, SERVICE),
   SQL_LABEL("sql-label", 1, 1, SERVICE),

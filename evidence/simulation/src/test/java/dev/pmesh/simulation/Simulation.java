@@ -19,9 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs seeds. Each one runs the audit, and the fence in four settings. Most add one with panels.
- */
+/** Runs seeds. Each one runs the audit, and the fence in four settings. It adds one with panels. */
 public final class Simulation {
   private static final int ROUND = 50;
 
@@ -40,7 +38,7 @@ public final class Simulation {
           world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), Kind.CHOICES).run(),
           world -> new FenceScenario(world, world.pick(List.of(0, 3, 6)), Kind.LOSSES).run());
 
-  /** These have three times the enforcers, so seeds take turns at them, or at neither. */
+  /** These have three times the enforcers, so seeds take turns at them. */
   private static final List<Consumer<World>> WITH_PANELS =
       List.of(
           world -> new LossScenario(world).run(),
@@ -52,9 +50,14 @@ public final class Simulation {
             } else {
               FenceScenario.withLargeEditions(world).run();
             }
+          },
+          world -> {
+            if (world.chance(0.7)) {
+              new LossScenario(world).runWithTwoLosses();
+            } else {
+              new LossScenario(world).runWithAReturn();
+            }
           });
-
-  private static final int TURNS = 5;
 
   private Simulation() {}
 
@@ -75,7 +78,7 @@ public final class Simulation {
   static List<World.Result> run(long seed, @Nullable Consumer<String> trace) {
     List<World.Result> results = new ArrayList<>();
     List<Consumer<World>> scenarios = new ArrayList<>(SCENARIOS);
-    WITH_PANELS.stream().skip(seed % TURNS).limit(1).forEach(scenarios::add);
+    WITH_PANELS.stream().skip(seed % WITH_PANELS.size()).limit(1).forEach(scenarios::add);
     for (Consumer<World> scenario : scenarios) {
       World world = new World(seed, trace);
       try {

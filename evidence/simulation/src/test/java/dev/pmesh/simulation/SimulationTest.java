@@ -31,6 +31,6 @@ class SimulationTest {
       assertThat(second).isNotEmpty().isEqualTo(first);
       untraced.forEach(result -> digests.add(result.digest()));
     }
-    assertThat(digests).hasSize(116);
+    assertThat(digests).hasSize(120);
   }
 }

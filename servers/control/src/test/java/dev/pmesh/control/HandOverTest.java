@@ -9,6 +9,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Cosigner;
 import dev.pmesh.protocol.internal.lease.Holder;
 import dev.pmesh.protocol.internal.lease.Notary;
+import dev.pmesh.protocol.internal.lease.Panels;
 import dev.pmesh.protocol.internal.lease.PolicyShelf;
 import dev.pmesh.protocol.internal.lease.Warden;
 import dev.pmesh.protocol.internal.link.CertificateNotary;
@@ -24,6 +25,7 @@ import dev.pmesh.protocol.wire.SliceRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -149,6 +151,45 @@ class HandOverTest implements Holder.User, Cosigner.Peers {
     peer.tick();
     assertThat(Iterables.getLast(reports).getClear()).isEqualTo(LOOSE.edition());
     assertThat(signer.answer(fetching).orElseThrow().hasLowerFloor()).isFalse();
+  }
+
+  @Test
+  void aSignerRenouncesASilentPanelOnlyOnceNoSignatureRunsAndThenSignsOnlyForALaterOne() {
+    long[] now = {0};
+    List<LeaseRequest> reports = new ArrayList<>();
+    Holder peer = new Holder(HOLDER + 1, () -> now[0], Holder.Quorum.ANY_WARDEN, this);
+    Cosigner signer = peer.cosign(Signer.getDefaultInstance(), () -> now[0], service, this);
+    peer.connect("warden", reports::add);
+    LeaseNotice.Builder news = update(TIGHT, LINEAGE).toBuilder();
+    Directory.Builder directory =
+        news.getDirectoryBuilder().setRevision(1).setReserveMillis(90_000);
+    directory.getFormatsBuilder().putWritten("leases", 3);
+    directory
+        .addSilentPanelsBuilder()
+        .setHolder(HOLDER)
+        .getPanelBuilder()
+        .setNumber(4)
+        .addSigners(HOLDER + 1);
+    peer.receive("warden", news.build());
+    var ask = SliceRequest.newBuilder().setLineage(LINEAGE).setSigner(HOLDER + 1).setSentNanos(0);
+    ask.setHolder(HOLDER).setPanel(4);
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(signer.answer(ask.build()).orElseThrow().hasSentNanos()).isTrue();
+      now[0] += Panels.SLICE_NANOS;
+      peer.tick();
+    }
+    assertThat(reports).allMatch(report -> report.getPanel().getRenouncedCount() == 0);
+
+    now[0] += Panels.SLICE_NANOS;
+    peer.tick();
+    assertThat(Iterables.getLast(reports).getPanel().getRenouncedMap())
+        .isEqualTo(Map.of(HOLDER, 4L));
+    directory.setRevision(2).clearSilentPanels();
+    peer.receive("warden", news.build());
+    peer.tick();
+    assertThat(signer.answer(ask.build()).orElseThrow().hasSentNanos()).isFalse();
+    assertThat(signer.answer(ask.setPanel(5).build()).orElseThrow().hasSentNanos()).isTrue();
   }
 
   private void handOver(SignedNotice signed) {

@@ -58,6 +58,26 @@ public final class LossScenario {
         () -> mesh.checker.acknowledged() < committed ? "a fence waits for " + one.name() : null);
   }
 
+  /** The zone has half the signers of the machine's enforcers, whose reserves still run. */
+  public void runWithTwoLosses() {
+    warmUp();
+    Post<EnforcerProcess> first = world.pick(mesh.enforcers);
+    mesh.network.isolate(2 * OUTAGE, Set.of(first.name()));
+    world.run(world.between(10 * SECOND, 40 * SECOND));
+    Set<String> home = placedLike(first, Signer::getZone);
+    var others = mesh.enforcers.stream().filter(post -> !home.contains(post.name())).toList();
+    lose(placedLike(world.pick(others), Signer::getZone));
+  }
+
+  /** Its signers renounce it meanwhile, so it needs a new panel to outlive the control plane. */
+  public void runWithAReturn() {
+    warmUp();
+    long away = world.between(8 * SECOND, 40 * SECOND);
+    mesh.network.isolate(away, Set.of(world.pick(mesh.enforcers).name()));
+    world.run(away + 8 * TERM);
+    outage();
+  }
+
   private void warmUp() {
     world.await(10 * TERM, SECOND, () -> mesh.checker.acknowledged() > 0 ? null : change());
     world.run(8 * TERM + world.between(0, 3 * TERM));

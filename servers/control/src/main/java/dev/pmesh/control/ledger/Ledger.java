@@ -7,8 +7,10 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
 import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Histories;
+import dev.pmesh.protocol.internal.lease.Panels;
 import dev.pmesh.protocol.internal.link.Inventory;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.internal.link.Traces;
@@ -35,7 +37,9 @@ import dev.pmesh.protocol.wire.Revocations;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Showing;
+import dev.pmesh.protocol.wire.SilentPanel;
 import dev.pmesh.protocol.wire.Stretches;
+import dev.pmesh.protocol.wire.Tick;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -439,7 +443,7 @@ public final class Ledger {
         }
         case REQUIRE_FORMATS -> requireFormats(command.getRequireFormats());
         case WRITE_FORMATS -> publish(FormatSteps.write(view.directory, command.getWriteFormats()));
-        case TICK -> reserves.age(command.getTick());
+        case TICK -> age(command.getTick());
         case ANNOUNCE -> outcome.getRegistryBuilder().setAnnouncement(announce());
         case OUTLASTED -> forgetLongerTerms(command.getOutlasted());
         case SETTLED -> settled = Math.max(settled, command.getSettled());
@@ -541,6 +545,18 @@ public final class Ledger {
           .asRuntimeException();
     }
     return reserves.file(filing, inForce().edition(), view.directory);
+  }
+
+  private void age(Tick tick) {
+    long before = reserves.clockNanos();
+    reserves.age(tick);
+    Directory directory = view.directory;
+    if (view.grants()
+        && FormatsInUse.mayWrite(directory.getFormats(), Format.LEASES, Panels.RENOUNCING_FORMAT)) {
+      List<SilentPanel> silent =
+          reserves.silentPanels(reserves.clockNanos() - before, inForce().edition(), directory);
+      publish(directory.toBuilder().clearSilentPanels().addAllSilentPanels(silent).build());
+    }
   }
 
   /** Also while suspended, since the stolen key may be what suspends the roots. */

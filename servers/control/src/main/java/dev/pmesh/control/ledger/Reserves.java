@@ -12,12 +12,15 @@ import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.ReserveEntry;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Signer;
+import dev.pmesh.protocol.wire.SilentPanel;
 import dev.pmesh.protocol.wire.Tick;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +39,12 @@ final class Reserves {
 
   /** The first tick after an entry may have been timed before it, and the second starts there. */
   private static final int EARLY_TICKS = 2;
+
+  /** A holder that fences have been passing for so long seems lost. */
+  private static final long PASSED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The directory must stay small enough to be handed over. */
+  private static final int MOST_SILENT_PANELS = 1_000;
 
   private final Map<Long, ReserveEntry.Builder> entries = new LinkedHashMap<>();
   private long clockNanos;
@@ -104,10 +113,16 @@ final class Reserves {
         entries.put(report.getHolder(), lasting(entry, millis));
       }
       if (entry != null && report.getHolder() != FORGOTTEN) {
-        entry.setFloor(Math.max(entry.getFloor(), report.getDrained()));
+        if (report.getDrained() > entry.getFloor()) {
+          entry.setFloor(report.getDrained()).clearPassedNanos();
+        }
         entry.setHeard(Math.max(entry.getHeard(), report.getHeard()));
         entry.setClear(Math.max(entry.getClear(), report.getClear()));
       }
+      report
+          .getPanel()
+          .getRenouncedMap()
+          .forEach((holder, upTo) -> renounce(report.getHolder(), holder, upTo));
     }
     PanelChoice choice =
         new PanelChoice(holder -> signer(entries.get(holder), millis), () -> signers(millis));
@@ -120,6 +135,50 @@ final class Reserves {
         .setDurationNanos(TimeUnit.MILLISECONDS.toNanos(millis))
         .setRestored(directory.getRestored())
         .build();
+  }
+
+  private void renounce(long signer, long holder, long upTo) {
+    ReserveEntry.Builder entry = entries.get(holder);
+    if (entry != null && isSigner(signer, entry.getPanelsList())) {
+      entry.putRenouncedBy(signer, Math.max(upTo, entry.getRenouncedByOrDefault(signer, upTo)));
+    }
+  }
+
+  private static boolean isSigner(long signer, List<Panel> panels) {
+    return panels.stream().anyMatch(panel -> panel.getSignersList().contains(signer));
+  }
+
+  /**
+   * The panels that signers may renounce, after so much more time. One stays among them for as long
+   * as it is on record, so that a holder which is alive after all learns to replace it.
+   */
+  List<SilentPanel> silentPanels(long nanos, long version, Directory directory) {
+    Set<SilentPanel> silent = new LinkedHashSet<>(directory.getSilentPanelsList());
+    silent.removeIf(
+        one -> {
+          ReserveEntry.Builder entry = entries.get(one.getHolder());
+          return entry == null || !entry.getPanelsList().contains(one.getPanel());
+        });
+    long millis = directory.getReserveMillis();
+    for (ReserveEntry.Builder entry : entries.values()) {
+      if (entry.getFloor() < version && entry.getFloor() < floor(entry)) {
+        entry.setPassedNanos(entry.getPassedNanos() + nanos);
+      }
+      // If its signers are silent too, it is more likely the wardens that are gone.
+      if ((entry.getPassedNanos() >= PASSED_NANOS || !isLiving(entry, millis))
+          && silent.size() < MOST_SILENT_PANELS) {
+        entry.getPanelsList().stream()
+            .filter(panel -> canBlock(panel, millis, signer -> true))
+            .forEach(
+                panel ->
+                    silent.add(
+                        SilentPanel.newBuilder()
+                            .setHolder(entry.getHolder())
+                            .setPanel(panel)
+                            .build()));
+      }
+    }
+    return List.copyOf(silent);
   }
 
   void age(Tick tick) {
@@ -218,32 +277,41 @@ final class Reserves {
 
   /** Whether such signers are enough to let a fence pass the entry. */
   private boolean canBlock(ReserveEntry.Builder entry, long millis, Predicate<Signer> left) {
-    return panels(entry).stream()
-        .allMatch(
-            panel ->
-                panel.getSignersList().stream()
-                        .map(holder -> signer(entries.get(holder), millis))
-                        .filter(signer -> signer != null && left.test(signer))
-                        .count()
-                    >= Panels.BLOCKING);
+    return panels(entry).stream().allMatch(panel -> canBlock(panel, millis, left));
+  }
+
+  private boolean canBlock(Panel panel, long millis, Predicate<Signer> left) {
+    return panel.getSignersList().stream()
+            .map(holder -> signer(entries.get(holder), millis))
+            .filter(signer -> signer != null && left.test(signer))
+            .count()
+        >= Panels.BLOCKING;
   }
 
   /** Rule 10: the holder has drained this version, or gets no slice for an older one. */
   private long floor(ReserveEntry.Builder entry) {
-    long blocked = panels(entry).stream().mapToLong(this::blocked).min().orElseThrow();
+    long blocked =
+        panels(entry).stream().mapToLong(panel -> blocked(entry, panel)).min().orElseThrow();
     return Math.max(Math.max(entry.getFloor(), entry.getPassed()), blocked);
   }
 
   /** The newest version that so many signers are clear for that the rest are no quorum. */
-  private long blocked(Panel panel) {
+  private long blocked(ReserveEntry.Builder entry, Panel panel) {
     if (panel.getSignersCount() != Panels.SIZE) {
       return panel.getPending() ? Long.MAX_VALUE : 0;
     }
     return panel.getSignersList().stream()
-        .map(entries::get)
-        .mapToLong(s -> s == null ? 0 : s.getFloor() == DEPARTED ? DEPARTED : s.getClear())
+        .mapToLong(
+            signer ->
+                entry.getRenouncedByOrDefault(signer, Long.MIN_VALUE) >= panel.getNumber()
+                    ? Long.MAX_VALUE
+                    : clearOf(entries.get(signer)))
         .sorted()
         .toArray()[Panels.SIZE - Panels.BLOCKING];
+  }
+
+  private static long clearOf(ReserveEntry.@Nullable Builder signer) {
+    return signer == null ? 0 : signer.getFloor() == DEPARTED ? DEPARTED : signer.getClear();
   }
 
   private static List<Panel> panels(ReserveEntry.Builder entry) {
@@ -263,6 +331,11 @@ final class Reserves {
       panels.add(wanted);
       // It says nothing of this panel. The floor that the holder now reports is as high as needed.
       entry.clearPassed();
+    }
+    for (long signer : List.copyOf(entry.getRenouncedByMap().keySet())) {
+      if (!isSigner(signer, panels)) {
+        entry.removeRenouncedBy(signer);
+      }
     }
     entry.clearPanels().addAllPanels(panels.equals(ALONE) ? List.of() : panels);
   }

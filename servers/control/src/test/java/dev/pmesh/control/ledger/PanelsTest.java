@@ -100,6 +100,59 @@ class PanelsTest {
   }
 
   @Test
+  void signersThatHaveRenouncedAPanelCountAsClearForThatOneAlone() {
+    join(12);
+    ask(LOST, 1, FIRST);
+    version = 2;
+    renounce(FIRST, 1, 2, 3, 7);
+    assertThat(isAwaited()).isTrue();
+    clear(4);
+    assertThat(isAwaited()).isFalse();
+    version = 3;
+    assertThat(isAwaited()).isTrue();
+    renounce(FIRST, 4);
+    assertThat(isAwaited()).isFalse();
+
+    ask(LOST, 3, FIRST.toBuilder().setNumber(2).build());
+    renounce(FIRST, 1, 2, 3, 4);
+    version = 4;
+    assertThat(isAwaited()).isTrue();
+  }
+
+  @Test
+  void aPanelIsCalledSilentOnceFencesHavePassedItForSecondsAndUntilItIsReplaced() {
+    long second = 1_000_000_000;
+    join(12);
+    ask(LOST, 1, FIRST);
+    assertThat(reserves.silentPanels(9 * second, version, DIRECTORY)).isEmpty();
+    version = 2;
+    clear(1, 2, 3, 4);
+    assertThat(reserves.silentPanels(4 * second, version, DIRECTORY)).isEmpty();
+    var silent = reserves.silentPanels(second, version, DIRECTORY);
+    assertThat(silent)
+        .singleElement()
+        .matches(one -> one.getHolder() == LOST && one.getPanel().equals(FIRST));
+
+    Directory told = DIRECTORY.toBuilder().addAllSilentPanels(silent).build();
+    ask(LOST, 2, FIRST);
+    assertThat(reserves.silentPanels(second, version, told)).isEqualTo(silent);
+    ask(LOST, 2, SECOND);
+    assertThat(reserves.silentPanels(second, version, told)).isEmpty();
+  }
+
+  private void renounce(Panel panel, long... signers) {
+    Filing.Builder filing = Filing.newBuilder();
+    for (long signer : signers) {
+      filing
+          .addReportsBuilder()
+          .setHolder(signer)
+          .getPanelBuilder()
+          .putRenounced(LOST, panel.getNumber());
+    }
+    file(filing);
+  }
+
+  @Test
   void aReserveWithNoPanelIsWaitedOutUntilItsHolderDropsIt() {
     join(6);
     ask(LOST, 1, ALONE);

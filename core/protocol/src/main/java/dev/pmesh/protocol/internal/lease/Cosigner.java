@@ -12,9 +12,11 @@ import dev.pmesh.protocol.wire.Reader;
 import dev.pmesh.protocol.wire.Reserve;
 import dev.pmesh.protocol.wire.SignedNotice;
 import dev.pmesh.protocol.wire.Signer;
+import dev.pmesh.protocol.wire.SilentPanel;
 import dev.pmesh.protocol.wire.SliceReply;
 import dev.pmesh.protocol.wire.SliceRequest;
 import dev.pmesh.protocol.wire.Stretches;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,7 @@ public final class Cosigner {
   private final GrantBook signatures = new GrantBook();
   private final KeptNotices notices = new KeptNotices();
   private final Gaps gaps = new Gaps();
+  private final Renunciations renunciations = new Renunciations();
 
   /** The newest edition that it has said it is clear for. */
   private long promised;
@@ -79,7 +82,7 @@ public final class Cosigner {
     }
     SliceReply.Builder reply =
         SliceReply.newBuilder().setHolder(request.getHolder()).setSigner(self.getHolder());
-    if (request.hasSentNanos()) {
+    if (request.hasSentNanos() && renunciations.admit(request, grantorClock.getAsLong())) {
       Position floor = holder.position();
       long lowest = floor.getEdition();
       if (mayLag(request)) {
@@ -137,6 +140,9 @@ public final class Cosigner {
     }
     long now = clock.getAsLong();
     panel.retire(now);
+    if (renunciations.tick(grantorClock.getAsLong())) {
+      panel.askAgain();
+    }
     search.tick(now);
     peers.keepOnly(search.known().keySet());
     if (isShortOfGrants() && holder.reserve().remaining(now) > 0) {
@@ -173,6 +179,17 @@ public final class Cosigner {
       panel.beginPending();
     }
     hasDirectory = true;
+    List<SilentPanel> silent = directory.getSilentPanelsList();
+    renunciations.consider(
+        silent.stream()
+            .filter(one -> one.getPanel().getSignersList().contains(self.getHolder()))
+            .toList());
+    if (silent.stream()
+        .anyMatch(
+            one -> one.getHolder() == self.getHolder() && one.getPanel().equals(panel.wanted()))) {
+      // The same signers will do, under a number that none has renounced.
+      panel.want(panel.wanted().getSignersList());
+    }
   }
 
   void hear(Reserve reserve) {
@@ -197,6 +214,7 @@ public final class Cosigner {
                 .setWanted(panel.wanted())
                 .addAllKept(panel.kept())
                 .addAllUnreached(search.unreached()));
+        renunciations.addTo(request.getPanelBuilder());
       }
     }
   }
@@ -238,6 +256,7 @@ public final class Cosigner {
         .setLineage(holder.lineage())
         .setHolder(self.getHolder())
         .setSigner(to.getHolder())
+        .setPanel(panel.current().getNumber())
         .setHeld(holder.policy().edition())
         .setRevision(holder.directory().getRevision())
         .setStretch(holder.directory().getStretches().getCurrent());

@@ -22,6 +22,9 @@ public final class Panels {
   /** The version of the format of leases that has panels. */
   static final int FORMAT = 2;
 
+  /** The version in which signers renounce the panels of lost holders. */
+  public static final int RENOUNCING_FORMAT = 3;
+
   /** No message between two enforcers is larger. */
   public static final int LARGEST_MESSAGE_BYTES = 2 * KeptNotices.MOST_BYTES;
 
