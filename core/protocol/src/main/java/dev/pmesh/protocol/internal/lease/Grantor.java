@@ -15,11 +15,9 @@ import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.Position;
 import dev.pmesh.protocol.wire.Reader;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -44,12 +42,6 @@ public abstract class Grantor {
     private long held;
     private long drained;
     private long askedAt;
-
-    /** The editions of the last two updates that it was sent. */
-    private long pushed;
-
-    private long pushedBefore;
-
     private Position position = Position.getDefaultInstance();
     private Position below = position;
     private boolean proved;
@@ -65,31 +57,12 @@ public abstract class Grantor {
     }
   }
 
-  /** A notice for many holders, which is signed once if any of them listens. */
-  private final class News {
-    private final LeaseNotice notice;
-    private final Supplier<LeaseNotice> signed;
-
-    News(LeaseNotice notice) {
-      this.notice = notice;
-      this.signed = Suppliers.memoize(() -> signed(notice));
-    }
-
-    void tell(Session session) {
-      session.out.accept(session.listens ? signed.get() : notice);
-    }
-  }
-
   private final LongSupplier clock;
   private final GrantBook book = new GrantBook();
   private final PolicyShelf shelf = new PolicyShelf();
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> shortChanged = new LinkedHashSet<>();
   private final Set<Session> witnesses = new LinkedHashSet<>();
-
-  /** The newest edition for all who were last sent the same one. */
-  private final Map<Long, News> pushes = new HashMap<>();
-
   private long observedAt;
   private volatile long version;
   private volatile Position stray = Position.getDefaultInstance();
@@ -145,7 +118,6 @@ public abstract class Grantor {
         Reader.newBuilder().setName(name).setFormats(formats.as(holders()).text()).build();
     var client = new Clerk.Client(reader, given -> out.accept(notice().setReserve(given).build()));
     Session session = new Session(reader, out, onRefused, client);
-    session.pushed = version();
     sessions.add(session);
     requireFormats(session);
     return session;
@@ -208,9 +180,6 @@ public abstract class Grantor {
     } else {
       book.raise(session.holder, session.drained);
       answer(session, request);
-      if (sessions.contains(session)) {
-        pushIfItKeepsUp(session);
-      }
     }
     progress();
   }
@@ -290,45 +259,12 @@ public abstract class Grantor {
   /** Makes a committed version the floor of new grants, and pushes it to all holders. */
   final void install(Policy policy) {
     long previous = version();
-    if (policy.edition() <= previous) {
-      return;
-    }
-    // Other rules fit only the edition just before them, so they are never merged with choices.
-    boolean newRules = shelf.hasOtherRules(policy);
-    if (newRules) {
-      sessions.forEach(this::push);
-    }
-    shelf.add(policy);
-    version = shelf.version();
-    pushes.clear();
-    if (previous == 0) {
+    if (policy.edition() > previous) {
+      shelf.add(policy);
+      version = shelf.version();
       // Holders fetch a first policy, each from just one of its grantors.
-      sessions.forEach(session -> session.pushed = version);
-    } else {
-      sessions.forEach(newRules ? this::push : this::pushIfItKeepsUp);
-    }
-  }
-
-  /**
-   * A holder that has yet to report two updates gets no third. It gets all that it has missed as
-   * one when it does report, so a slow holder has less to do, and no queue grows.
-   */
-  private void pushIfItKeepsUp(Session session) {
-    if (session.held >= session.pushedBefore) {
-      push(session);
-    }
-  }
-
-  private void push(Session session) {
-    long base = session.pushed;
-    if (base < version()) {
-      session.pushedBefore = base;
-      session.pushed = version();
-      if (session.held < version()) {
-        pushes
-            .computeIfAbsent(
-                base, from -> new News(withSeal(update(notice(), shelf.pushFrom(from))).build()))
-            .tell(session);
+      if (previous > 0) {
+        broadcast(withSeal(update(notice(), shelf.pushFrom(previous))).build());
       }
     }
   }
@@ -341,7 +277,6 @@ public abstract class Grantor {
       }
       directory = newer;
       shelf.obey(newer.getFormats());
-      pushes.clear();
       if (stricter) {
         List.copyOf(sessions).forEach(this::requireFormats);
       }
@@ -385,7 +320,6 @@ public abstract class Grantor {
     }
     if (request.getFetch() != Fetch.NOTHING && session.held < version()) {
       update(notice, request.getFetch() == Fetch.DELTA ? shelf.from(session.held) : shelf.whole());
-      session.pushed = version();
     }
     if (notice.hasGrant() || notice.hasUpdate()) {
       if (request.getDirectoryRevision() < directory.getRevision()) {
@@ -435,6 +369,7 @@ public abstract class Grantor {
   }
 
   final void broadcast(LeaseNotice notice) {
-    sessions.forEach(new News(notice)::tell);
+    Supplier<LeaseNotice> signed = Suppliers.memoize(() -> signed(notice));
+    sessions.forEach(session -> session.out.accept(session.listens ? signed.get() : notice));
   }
 }

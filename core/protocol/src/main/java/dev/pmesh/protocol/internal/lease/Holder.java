@@ -344,12 +344,7 @@ public final class Holder {
     if (cosigner != null) {
       cosigner.installed(before.getEdition(), policy.edition());
     }
-    boolean drainsSlowly = drained < before.getEdition();
     user.drain(policy.edition());
-    if (drainsSlowly) {
-      // Or its grantors would take it for slow to install, and hold later editions back.
-      broadcast(request().build());
-    }
     return true;
   }
 

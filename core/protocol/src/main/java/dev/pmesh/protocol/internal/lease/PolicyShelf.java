@@ -74,13 +74,9 @@ public final class PolicyShelf {
     return current.edition();
   }
 
-  boolean hasOtherRules(Policy policy) {
-    return policy.version() != current.version();
-  }
-
   void add(Policy policy) {
     kept.put(policy.edition(), new Kept(policy.compiled(), policy.choices().mark()));
-    boolean newRules = hasOtherRules(policy);
+    boolean newRules = policy.version() != current.version();
     while (kept.size() > EDITIONS_KEPT
         || (newRules
             && kept.values().stream().mapToLong(one -> one.version()).distinct().count()

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.wire.Directory;
@@ -314,42 +313,6 @@ class LeaseTest {
     assertThat(roots).allMatch(root -> root.clear() == 2);
   }
 
-  @Test
-  void aSlowHolderGetsTheChoicesThatItMissedAsOneUpdate() {
-    Policy newest = withdrawOneByOne(20);
-
-    assertThat(down.queue).hasSize(2);
-    deliver();
-
-    assertThat(user.installed).containsExactly(1L, 2L, 3L, newest.edition());
-    assertThat(user.policy.choices().encode(true)).isEqualTo(newest.choices().encode(true));
-  }
-
-  @Test
-  void aSlowHolderGetsOtherRulesAtOnceAndAfterTheChoicesBeforeThem() {
-    Policy chosen = withdrawOneByOne(20);
-    Policy tightened = V2.inForce(chosen.edition() + 1, chosen.choices());
-    commit(tightened);
-
-    assertThat(user.installed).containsExactly(1L, 2L, 3L, chosen.edition(), tightened.edition());
-    assertThat(user.policy.version()).isEqualTo(2);
-  }
-
-  /** The warden has each edition, and the enforcer reads nothing meanwhile. */
-  private Policy withdrawOneByOne(int members) {
-    enforcer.drained(1);
-    deliver();
-    wires.remove(down);
-    Policy policy = V1;
-    for (int member = 0; member < members; member++) {
-      List<Choice> one = List.of(Choice.withdraw("" + member, "p"));
-      policy = V1.inForce(policy.edition() + 1, policy.choices().with(one));
-      commit(policy);
-    }
-    wires.add(down);
-    return policy;
-  }
-
   private void commit(Policy policy) {
     roots.forEach(root -> root.applied(LINEAGE, policy, root.directory()));
     deliver();
@@ -425,7 +388,6 @@ class LeaseTest {
   }
 
   private static final class Enforcer implements Holder.User {
-    final List<Long> installed = new ArrayList<>();
     Policy policy = Policy.EMPTY;
     long deadline;
 
@@ -436,9 +398,7 @@ class LeaseTest {
     }
 
     @Override
-    public void drain(long version) {
-      installed.add(version);
-    }
+    public void drain(long version) {}
 
     @Override
     public void directory(Directory directory) {}
