@@ -22,7 +22,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.AutoSave;
 
 /** A statement tells the server of few members, or of all in few bytes, however many refuse. */
 class ManyWithdrawalsTest extends OnDatabase {
@@ -127,6 +130,42 @@ class ManyWithdrawalsTest extends OnDatabase {
     withdrawFarApart();
     assertBlocked(() -> site.ask("ads", SUM + "width_bucket(id, 0, 9, n) = 1"));
     assertTotals(site.connection("ads"), "id % 1000 < 7", -5, 6);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void aQueryThatFailsAfterItsCensusLeavesItsTransactionAsAnyOtherWould(AutoSave setting)
+      throws SQLException {
+    PGSimpleDataSource driver = site.plain(Role.SERVICE, "ads");
+    driver.setAutosave(setting);
+    try (GuardedDataSource source = new GuardedDataSource(site.mesh.enforcer("ads"), driver);
+        Connection ads = source.getConnection()) {
+      ads.setAutoCommit(false);
+      assertTotals(ads, "id % 1000 < 7", -5, 6);
+      try (Scope zone = site.enter("ads")) {
+        assertBlocked(() -> Site.run(ads, SUM + "id / n = 1"));
+      }
+      if (setting == AutoSave.NEVER) {
+        assertFails("25P02", () -> Site.run(ads, "SELECT 1"));
+        ads.rollback();
+      }
+      assertTotals(ads, "id % 1000 < 7", -5, 6);
+    }
+  }
+
+  @Test
+  void idsThatAreHashedOrPaddedAreCountedToo() throws SQLException {
+    site.create(
+        """
+        CREATE TABLE t_texts (id text PRIMARY KEY, n int);
+        INSERT INTO t_texts VALUES ('003', 1), ('004', 1), ('ann', 1), ('bo', 1), ('5', 1), ('7', 2)""");
+    site.mesh.apply(POLICY.replace("{notes:", "{t_texts: id, notes:") + "  t_texts: [clicks]\n");
+    site.mesh.withdraw("ann", "ads");
+    assertThat(site.ask("ads", "SELECT DISTINCT id FROM t_texts WHERE n = 1 ORDER BY 1").rows())
+        .containsExactly("004", "5", "bo");
+    assertThat(site.ask("ads", "SELECT id FROM t_texts ORDER BY 1 OFFSET 1 FOR SHARE").rows())
+        .as("with all choices")
+        .containsExactly("5", "7", "bo");
   }
 
   @Test

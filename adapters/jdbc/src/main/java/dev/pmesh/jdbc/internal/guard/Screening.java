@@ -13,6 +13,7 @@ import dev.pmesh.jdbc.internal.guard.plan.Parameters;
 import dev.pmesh.jdbc.internal.guard.plan.Plan;
 import dev.pmesh.jdbc.internal.guard.plan.Steps;
 import dev.pmesh.jdbc.internal.guard.plan.Whose;
+import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
@@ -49,7 +50,9 @@ final class Screening {
   /** And its round trip as much as so many. */
   private static final int CENSUS_BYTES = 32 << 10;
 
-  /** The most rows to count: to keep strangers' choices from ending a result, and in any case. */
+  /**
+   * The most rows to count: at first or for a result that a stranger's choice would end, and ever.
+   */
   private static final int SOME_ROWS = 20_000;
 
   private static final int MOST_ROWS = 1 << 21;
@@ -153,39 +156,52 @@ final class Screening {
    * another has come in between.
    */
   private @Nullable Filtered counted(Census census, Subjects ofRows) throws SQLException {
-    long bytes = Admitted.bytesOfAll(screen);
-    long most = bytes < CENSUS_BYTES ? 0 : Math.min(bytes / ROW_BYTES, MOST_ROWS);
-    most = filter.mayEndAtAnyWithdrawal() ? Math.max(most, SOME_ROWS) : most;
+    long listed = rowsWorth(Admitted.mostBytesOfAll(screen));
+    long most = filter.mayEndAtAnyWithdrawal() ? SOME_ROWS : Math.min(listed, SOME_ROWS);
     if (most == 0 || plan.restFromCensus-- > 0) {
       return null;
     }
     long[] keys = count(census, most);
+    if (keys == null && listed > most) {
+      most = census.isOfIntegers() ? rowsWorth(Admitted.bytesOfAll(screen)) : listed;
+      keys = most > SOME_ROWS ? count(census, most) : null;
+    }
     plan.restFromCensus = keys == null ? REST : 0;
-    if (keys == null) {
-      return null;
-    }
-    Runner runner = session.runner();
-    List<Filtered> run = new ArrayList<>(1);
-    session
-        .transaction()
-        .unsaved(
-            () ->
-                runner.attempt(
-                    () -> run.add(run(Admitted.counted(keys, screen), census, ofRows)),
-                    error -> Admitted.UNCOUNTED.equals(error.getSQLState())));
+    Filtered run = keys == null ? null : unlessUncounted(keys, census, ofRows);
     // Its later portions could meet a newcomer too late to run it again.
-    if (!run.isEmpty() && (!runner.streams() || hasAll(keys, count(census, most)))) {
-      return run.get(0);
+    if (keys != null
+        && run != null
+        && (!session.runner().streams() || hasAll(keys, count(census, most)))) {
+      return run;
     }
-    runner.release();
+    session.runner().release();
     return null;
+  }
+
+  private static long rowsWorth(long bytes) {
+    return bytes < CENSUS_BYTES ? 0 : Math.min(bytes / ROW_BYTES, MOST_ROWS);
+  }
+
+  /** Null if it meets a newcomer, which unlike any other error leaves its transaction whole. */
+  private @Nullable Filtered unlessUncounted(long[] keys, Census census, Subjects ofRows)
+      throws SQLException {
+    Work<Filtered> query = () -> run(Admitted.counted(keys, screen), census, ofRows);
+    try {
+      return session.transaction().isAbsent() ? query.run() : session.transaction().saved(query);
+    } catch (SQLException e) {
+      if (Admitted.UNCOUNTED.equals(e.getSQLState())) {
+        return null;
+      }
+      session.transaction().reject();
+      throw e;
+    }
   }
 
   private long @Nullable [] count(Census census, long most) throws SQLException {
     Sql sql = census.query(plan, filter.isExact());
     ResultSet row = session.runner().run(sql, values, most).getResultSet();
     Array keys = row.next() ? row.getArray(1) : null;
-    return keys == null ? null : Longs.toArray(Arrays.asList((Long[]) keys.getArray()));
+    return keys == null ? null : census.keys((Long[]) keys.getArray());
   }
 
   private static boolean hasAll(long[] keys, long @Nullable [] others) {

@@ -358,7 +358,7 @@ final class Transaction {
       }
     }
     if (!guards && !hasFailed() && driver.getAutosave() == AutoSave.ALWAYS) {
-      return unsaved(() -> savedAsOne(work));
+      return saved(() -> atomically(work));
     }
     boolean done = false;
     try {
@@ -383,12 +383,19 @@ final class Transaction {
     }
   }
 
-  /** Stands in for the driver's savepoints, which would undo only the work's last statement. */
+  /**
+   * Runs work under one savepoint, and goes back to that if it throws. The driver's own would undo
+   * only its last statement.
+   */
+  <T> T saved(Work<T> work) throws SQLException {
+    return unsaved(() -> savedAsOne(work));
+  }
+
   private <T> T savedAsOne(Work<T> work) throws SQLException {
     Queries.run(physical, "SAVEPOINT pmesh_work");
     T result;
     try {
-      result = atomically(work);
+      result = work.run();
     } catch (SQLException | RuntimeException e) {
       try {
         Queries.run(physical, "ROLLBACK TO pmesh_work; RELEASE pmesh_work");

@@ -15,6 +15,8 @@ public final class Admitted {
   /** The driver sends 12 bytes for each number, and a key takes two. */
   private static final int KEY_BYTES = 24;
 
+  private static final int CHEAP_TO_PACK = 500_000;
+
   /** What the parameters are. The server finds a key among sorted numbers by a binary search. */
   public enum Kind {
     /** The keys at which members turn from admitted to left out, or back. */
@@ -94,6 +96,14 @@ public final class Admitted {
                 List.of(turns, bits, (long) Byte.SIZE * bits.length - 1),
                 all::holdUnder);
     return admitted.seen(screen, edition);
+  }
+
+  /**
+   * No less than {@link #bytesOfAll}. It spares a query of few rows the memory for many choices.
+   */
+  public static long mostBytesOfAll(Screen screen) {
+    long exceptions = screen.mostExceptions();
+    return exceptions <= CHEAP_TO_PACK ? bytesOfAll(screen) : KEY_BYTES * exceptions;
   }
 
   /** About what {@link #all} sends, in bytes. */

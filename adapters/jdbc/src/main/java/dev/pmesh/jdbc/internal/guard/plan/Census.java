@@ -2,13 +2,18 @@ package dev.pmesh.jdbc.internal.guard.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pmesh.policy.Members;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Sql;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the server which members a query can meet, so that only their choices need be sent, and only
@@ -47,28 +52,41 @@ public record Census(Map<Integer, Whose> roots, Map<Integer, List<String>> limit
     return new Census(roots, limits);
   }
 
-  /**
-   * Gives the members' keys as one array in order, or null if there are more rows than parameter
-   * -1.
-   */
+  public boolean isOfIntegers() {
+    return roots.values().stream().allMatch(whose -> whose.type() == KeyType.INTEGER);
+  }
+
+  /** Gives an array for {@link #keys}, or null if there are more rows than parameter -1. */
   public Sql query(Plan plan, boolean exact) {
     List<Sql> each = new ArrayList<>();
     roots.forEach(
         (index, whose) -> {
           Scan scan = plan.analysis().scans().get(index);
+          // The server takes longer to plan a key's expression than to read a hundred rows.
+          String member = isOfIntegers() ? whose.id(scan) + "::int8" : whose.key(scan, exact);
           each.add(
               Sql.concat(
-                  "SELECT %s AS k FROM %s AS %s WHERE "
-                      .formatted(whose.key(scan, exact), scan.table().sqlName(), scan.alias()),
+                  "SELECT %s FROM %s AS %s WHERE "
+                      .formatted(member, scan.table().sqlName(), scan.alias()),
                   within(scan)));
         });
     return Sql.builder()
-        .add("WITH met AS (")
+        .add(Sql.of("SELECT CASE WHEN cardinality(met) <= ?::int8 THEN met END, ", -1))
+        .add(plan.footprint().check() + " FROM (SELECT ARRAY(")
         .join(" UNION ALL ", each)
-        .add(Sql.of(" LIMIT ?::int8 + 1) SELECT CASE WHEN count(*) <= ?::int8 THEN", -1, -1))
-        .add(" ARRAY(SELECT DISTINCT k FROM met WHERE k IS NOT NULL ORDER BY 1) END, ")
-        .add(plan.footprint().check() + " FROM met")
+        .add(Sql.of(" LIMIT ?::int8 + 1) AS met OFFSET 0) census", -1))
         .build();
+  }
+
+  /** The members' keys, in order. */
+  public long[] keys(@Nullable Long[] met) {
+    boolean ids = isOfIntegers();
+    return Arrays.stream(met)
+        .filter(Objects::nonNull)
+        .mapToLong(each -> ids ? Members.key(each) : each)
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   /** The condition on a root's rows that are counted. */
