@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Subjects;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -84,6 +86,24 @@ class RoundTripsTest extends OnDatabase {
     List<Integer> many = IntStream.range(0, 1000).boxed().toList();
 
     assertThat(cost(key -> site.batch("ads", UPSERT, many))).isEqualTo("1 1");
+  }
+
+  @Test
+  void writeOfAMarkedRowToATableWithPurposes() throws SQLException {
+    site.mesh.apply("consent: {matchmaking: opt_out}\nsubjects: {ads_picks: id}\n" + Site.POLICY);
+    Subjects other = site.mesh.enforcer("ads").consent().of(99).subjects();
+
+    String cost =
+        cost(
+            key -> {
+              Zone.current().join(site.mesh.label("clicks").about(other), "his event");
+              Site.run(site.connection("ads"), "INSERT INTO ads_picks (id) VALUES (?)", key);
+            });
+
+    assertThat(cost).isEqualTo("1 1");
+    assertThat(site.admin("SELECT pmesh_label FROM ads_picks"))
+        .hasSize(RUNS)
+        .allMatch(label -> label.contains(StoredLabel.STRANGERS));
   }
 
   /** In a transaction it would keep the row from the next batch for a round trip more. */

@@ -56,6 +56,9 @@ public final class Ceiling {
                 + StoredLabel.text(Label.PUBLIC)
                 + ","
                 + StoredLabel.text(Label.PUBLIC.about(Subjects.UNKNOWN))
+                + ","
+                // No check that follows a write asks whose rows a table holds.
+                + StoredLabel.STRANGERS
                 + early;
   }
 
