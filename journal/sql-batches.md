@@ -50,9 +50,11 @@ But three things got worse just when a shard was slow:
 So the rig does not show the fleet's collapse, and the gain is within its noise. **Two guesses were wrong.** Convoys on hot rows appear only in the burst. Whole pages in the log are ten times the rows, but cutting them saved no CPU.
 The cost is the commit: a row takes 180 µs when batches merge, and 300 when they do not.
 
+**Marked rows never committed by themselves** in a table with purposes, as the ceiling lacked the mark. Each failed once and then took a transaction. Only a tenth of the fleet under consent showed it, where every swipe is marked.
+
 **Each sender keeps its categories.** So a `BatchWriter` now merges batches whatever their categories. The statement is checked under the label of all, and each row is written under its own sender's.
 If the label of all is forbidden, no block is recorded, and the batches go again by categories and then alone. A plain JDBC batch still has one label, as its entries fail together and nobody tries again.
-A sender did not gain the sources of the columns that it filled, as it does with a single write. It now does.
+A sender did not gain the sources of the columns that it filled, as it does with a single write. It [now does](bugs/writer-keeps-no-source.md).
 
 **Instructions in the server,** by callgrind on a single-user PostgreSQL 15, in thousands. They leave out the protocol, TLS and the kernel, which are most of a real statement.
 
