@@ -21,8 +21,15 @@ final class Yaml {
   }
 
   static Yaml parse(String text) {
-    YamlNode root = YamlComposer.compose(text);
+    return of(YamlComposer.compose(text));
+  }
+
+  static Yaml of(YamlNode root) {
     return new Yaml(root, "the policy", root.line(), 0);
+  }
+
+  YamlNode node() {
+    return node;
   }
 
   /** The line of its key, or its own if it has none. */

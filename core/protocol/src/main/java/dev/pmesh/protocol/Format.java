@@ -28,6 +28,7 @@ public enum Format {
   SAVED_SESSIONS("saved-sessions", 2, 2, SERVICE),
   SIDECAR_RUNS("sidecar-runs", 2, 2, SERVICE),
   AUDIT_FRAMES("audit-frames", 1, 1, SERVICE),
+  APPROVALS("approvals", 1, 2, CONTROL),
   AUDIT_LOG("audit-log", 1, 1, CONTROL),
   ROOTS_STATE("roots-state", 1, 2, CONTROL),
   KEEPER_MESSAGES("keeper-messages", 1, 1, STORE);

@@ -49,6 +49,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -87,9 +88,10 @@ class AdminApiTest {
     assertThat(privacy.approve(LOOSE).getMissingList()).isEmpty();
     String wider = LOOSE.replace("allow: [matchmaking, ads]", "allow: [\"*\"]");
     assertThatThrownBy(() -> plane.admin.apply(wider)).hasMessageContaining("privacy");
+    plane.admin.apply(LOOSE);
     plane.admin.apply(TIGHT);
     assertThatThrownBy(() -> plane.admin.apply(LOOSE))
-        .as("an approval dies with its version")
+        .as("an approval is used once")
         .hasMessageContaining("privacy");
 
     privacy.approve(LOOSE);
@@ -99,6 +101,33 @@ class AdminApiTest {
     try (Enforcer gateway = plane.enforcer("gateway")) {
       assertThat(send(gateway, "ads")).isEqualTo(Outcome.ALLOWED);
     }
+  }
+
+  @Test
+  void anApprovalOutlivesOnlyAnUnrelatedChangeAndCanBeTakenBack() {
+    AdminClient privacy = plane.client(Role.OWNER, "privacy");
+    String unrelated = "destinations:\n  shop: {kind: service, purposes: [shopping]}\n";
+    UnaryOperator<String> shop =
+        text ->
+            text.replace("destinations:\n", unrelated)
+                .replaceFirst("purposes: \\[", "$0shopping, ");
+    UnaryOperator<String> adShop = text -> shop.apply(text).replace("[shopping]", "[ads]");
+
+    assertThat(privacy.approve(LOOSE).getLasting()).isTrue();
+    plane.admin.apply(adShop.apply(TIGHT));
+    assertThatThrownBy(() -> plane.admin.apply(adShop.apply(LOOSE)))
+        .as("its owner saw no flow to the shop")
+        .hasMessageContaining("privacy");
+
+    plane.admin.apply(shop.apply(TIGHT));
+    plane.admin.apply(shop.apply(LOOSE));
+    var history = plane.admin.history();
+    assertThat(history.get(history.size() - 1).getApprovedByList()).containsExactly("privacy");
+
+    plane.admin.apply(TIGHT);
+    privacy.approve(LOOSE);
+    privacy.approve(ApproveRequest.newBuilder().setWithdraw(true).build());
+    assertThatThrownBy(() -> plane.admin.apply(LOOSE)).hasMessageContaining("privacy");
   }
 
   @Test

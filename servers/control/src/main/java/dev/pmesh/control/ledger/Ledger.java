@@ -48,7 +48,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,7 +62,6 @@ public final class Ledger {
   public static final int FORMAT = 1;
 
   private static final int OUTCOMES_KEPT = 20_000;
-  private static final int APPROVALS_KEPT = 1_000;
 
   /** Far beyond any time of day, and far from overflow. */
   private static final long HIGHEST_REVISION = Long.MAX_VALUE / 2;
@@ -111,7 +109,7 @@ public final class Ledger {
   private final Reserves reserves;
   private final Ballots ballots;
   private final Timeline timeline = new Timeline();
-  private final Set<Approval> approvals;
+  private final PendingApprovals approvals;
   private final Map<Long, Outcome> done = new LinkedHashMap<>();
   private History history;
   private Set<Long> revoked;
@@ -135,7 +133,7 @@ public final class Ledger {
     records = new Records(state);
     reserves = new Reserves(state);
     history = new History(state.getHistoryList());
-    approvals = new LinkedHashSet<>(state.getApprovalsList());
+    approvals = new PendingApprovals(state.getApprovalsList());
     state.getDoneList().forEach(entry -> done.put(entry.getId(), entry.getOutcome()));
     revoked = Revoking.keys(state.getDirectory().getRevoked());
     rosterIndex = state.getRosterIndex();
@@ -258,21 +256,15 @@ public final class Ledger {
     return history;
   }
 
-  /** The owners who approved the change with this digest to the current version. */
-  public synchronized List<String> approvers(String digest) {
-    return approvals.stream()
-        .filter(approval -> approval.getDigest().equals(digest) && !approval.hasWaiver())
-        .map(Approval::getOwner)
-        .sorted()
-        .toList();
+  /** The owners who approved the change with this digest to the current version, or this gist. */
+  public synchronized List<String> approvers(String digest, String gist, long nowMillis) {
+    // Roots that went back may have forgotten that an approval was used, and its change undone.
+    return approvals.approvers(digest, view.isInDoubt() ? "" : gist, nowMillis);
   }
 
   /** The waivers given for the change with this digest to the current version. */
   public synchronized List<Waiver> waivers(String digest) {
-    return approvals.stream()
-        .filter(approval -> approval.getDigest().equals(digest) && approval.hasWaiver())
-        .map(Approval::getWaiver)
-        .toList();
+    return approvals.waivers(digest);
   }
 
   /** The versions from the oldest that may have left earlier copies open, up to the given one. */
@@ -385,7 +377,7 @@ public final class Ledger {
             .setLongestTermMillis(view.longestTermMillis)
             .setSuspended(view.suspended)
             .addAllHistory(history.versions())
-            .addAllApprovals(approvals);
+            .addAllApprovals(approvals.all());
     if (view.policy.version() > 0) {
       state.setPolicy(ByteString.copyFrom(view.policy.encode()));
     }
@@ -499,7 +491,10 @@ public final class Ledger {
       directory.setObserved(true);
     }
     history = history.with(version.toBuilder().clearPeerMarks().build(), edition);
-    approvals.clear();
+    if (view.isInDoubt()) {
+      approvals.clear();
+    }
+    approvals.pass(view.policy, next, version.getInfo().getCommittedMillis());
     view = new View(view.lineage, next, view.directory, view.longestTermMillis, false);
     publish(directory.build());
     return CommitReply.newBuilder()
@@ -512,11 +507,12 @@ public final class Ledger {
   private void requireApprovals(NewVersion version) {
     String digest = version.getDigest();
     if (!digest.isEmpty()
-        && !(approvers(digest).containsAll(version.getInfo().getApprovedByList())
+        && !(approvers(digest, version.getGist(), version.getInfo().getCommittedMillis())
+                .containsAll(version.getInfo().getApprovedByList())
             && waivers(digest).containsAll(version.getInfo().getWaiversList()))) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "a revocation has dropped this change's approvals and waivers; its owners must give them again")
+              "a revocation or their owner has dropped this change's approvals or waivers; its owners must give them again")
           .asRuntimeException();
     }
   }
@@ -656,9 +652,12 @@ public final class Ledger {
   }
 
   private void approve(Approval approval) {
-    requireCurrent(approval.getReplaces(), view.policy);
-    approvals.add(approval);
-    trim(approvals, APPROVALS_KEPT);
+    if (approval.getWithdrawn()) {
+      approvals.withdraw(approval.getOwner());
+    } else {
+      requireCurrent(approval.getReplaces(), view.policy);
+      approvals.add(approval);
+    }
   }
 
   private void shadow(PolicyUpdate candidate) {

@@ -6,14 +6,18 @@ import com.google.protobuf.ByteString;
 import dev.pmesh.audit.RootAuditWriter;
 import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.PendingApprovals;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
+import dev.pmesh.policy.internal.review.Gist;
 import dev.pmesh.policy.internal.review.TopicAccess;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
@@ -99,7 +103,29 @@ final class PolicyDesk {
   }
 
   ApproveReply approve(ApproveRequest request, String owner) throws IOException {
+    if (request.getWithdraw()) {
+      require(!request.hasChange(), "'withdraw' takes no change, as it is for all");
+      if (!approvalsLast(consensus.read().view())) {
+        throw Status.FAILED_PRECONDITION
+            .withDescription(
+                "until 'pmesh control upgrade' no approval can be withdrawn, and any commit voids all")
+            .asRuntimeException();
+      }
+      write(Ledger.command().setApproval(Approval.newBuilder().setOwner(owner).setWithdrawn(true)));
+      return ApproveReply.getDefaultInstance();
+    }
     return previews.forChange(lengthOf(request.getChange()), () -> approveNow(request, owner));
+  }
+
+  private static boolean approvalsLast(Ledger.View view) {
+    return FormatsInUse.mayWrite(
+        view.directory().getFormats(), Format.APPROVALS, PendingApprovals.LASTING);
+  }
+
+  private static Optional<Gist> gistOf(Proposal proposal, Ledger.View view) {
+    return approvalsLast(view) && !view.isInDoubt()
+        ? Gist.of(proposal.current(), proposal.next())
+        : Optional.empty();
   }
 
   Waiver waive(WaiveRequest request, String owner) throws IOException {
@@ -152,13 +178,20 @@ final class PolicyDesk {
     String digest = proposal.digest();
     // Before they are relied on, so that the ledger sees any that a revocation drops meanwhile.
     List<Waiver> waivers = ledger.waivers(digest);
-    List<String> approvers = ledger.approvers(digest);
+    Map<String, List<String>> required = proposal.required();
+    List<String> exact = ledger.approvers(digest, "", 0);
+    // A gist takes a whole diff, for which no tightening should wait.
+    String gist =
+        exact.containsAll(required.keySet())
+            ? ""
+            : gistOf(proposal, view).map(Gist::digest).orElse("");
+    List<String> approvers = ledger.approvers(digest, gist, System.currentTimeMillis());
     // A restore may have lost names, and enrolment has to wait for the resume.
     if (!view.suspended()) {
       proposal.requireSourcesExist(ledger.inventory());
     }
     ledger.requireChoicesFor(proposal.next());
-    proposal.requireApproval(approvers);
+    Proposal.requireApproval(required, approvers);
     // With no leases nobody can answer for the flows, and the look after the fence still follows.
     Map<Label, List<String>> outdated =
         view.suspended() ? Map.of() : copies.admit(request.getId(), ledger, proposal);
@@ -174,6 +207,7 @@ final class PolicyDesk {
                 request.getChange().hasYaml() ? gzipped.join() : History.gzip(proposal.yaml()))
             .setGrowsSources(proposal.growsSources())
             .setDigest(digest)
+            .setGist(gist)
             .setFirst(request.getFirst())
             .setResume(request.getResume());
     edit.ifPresent(version::setEdit);
@@ -286,15 +320,15 @@ final class PolicyDesk {
           .asRuntimeException();
     }
     String digest = proposal.digest();
-    write(
-        Ledger.command()
-            .setApproval(
-                Approval.newBuilder()
-                    .setReplaces(current.version())
-                    .setDigest(digest)
-                    .setOwner(owner)));
-    List<String> approvers = consensus.read().approvers(digest);
+    long now = System.currentTimeMillis();
+    Approval.Builder approval =
+        Approval.newBuilder().setReplaces(current.version()).setDigest(digest).setOwner(owner);
+    gistOf(proposal, ledger.view())
+        .ifPresent(it -> approval.setGist(it.digest()).addAllRules(it.rules()).setGivenMillis(now));
+    write(Ledger.command().setApproval(approval));
+    List<String> approvers = consensus.read().approvers(digest, approval.getGist(), now);
     return ApproveReply.newBuilder()
+        .setLasting(!approval.getGist().isEmpty())
         .setReplaces(current.version())
         .setDigest(digest)
         .addAllReasons(reasons)

@@ -64,9 +64,9 @@ record Proposal(Policy current, Policy next, String yaml) {
     return Approvals.required(current, next);
   }
 
-  void requireApproval(List<String> approvers) {
+  static void requireApproval(Map<String, List<String>> required, List<String> approvers) {
     List<String> missing =
-        required().entrySet().stream()
+        required.entrySet().stream()
             .filter(owner -> !approvers.contains(owner.getKey()))
             .map(owner -> "\n  " + owner.getKey() + ": " + String.join("; ", owner.getValue()))
             .toList();

@@ -68,10 +68,12 @@ public final class UpCommand implements Subcommand {
     if (!Detached.running(folder).isEmpty()) {
       throw new IllegalStateException(folder.dir() + " is up already: run 'pmesh down' first");
     }
-    String policy = policyFile == null ? null : PolicyFile.read(policyFile);
+    String policy = null;
     if (policyFile != null) {
+      PolicyFile file = PolicyFile.read(policyFile);
       // A mistake in the file should not cost the wait for a cluster.
-      PolicyFile.after(Policy.EMPTY, policyFile);
+      file.after(Policy.EMPTY);
+      policy = file.text();
     }
     boolean fresh = !folder.hasTopology();
     Topology topology = topology(folder);

@@ -8,14 +8,15 @@ import java.util.List;
 import picocli.CommandLine.Command;
 
 /** {@code pmesh policy approve}. */
-@Command(name = "approve", description = "As an owner, approve one change to the current version.")
+@Command(name = "approve", description = "As an owner, approve one change.")
 public final class ApproveCommand extends OwnerCommand {
   record Result(
       long replaces,
       String digest,
       List<String> agreedTo,
       List<String> approvedBy,
-      List<String> missing) {}
+      List<String> missing,
+      boolean lasting) {}
 
   @Override
   int run(AdminClient admin) throws IOException {
@@ -31,11 +32,15 @@ public final class ApproveCommand extends OwnerCommand {
             reply.getDigest(),
             reply.getReasonsList(),
             reply.getApprovedByList(),
-            missing),
-        "Approved this change to version %d:%n  %s%n%s"
+            missing,
+            reply.getLasting()),
+        "Approved this change to version %d:%n  %s%n%s%n%s"
             .formatted(
                 reply.getReplaces(),
                 String.join("\n  ", reply.getReasonsList()),
+                reply.getLasting()
+                    ? "For a week, it also holds after changes that do not bear on this one."
+                    : "Any other change voids it.",
                 missing.isEmpty()
                     ? "It can be applied now."
                     : "It still needs: " + String.join(", ", missing)));

@@ -14,6 +14,9 @@ import picocli.CommandLine.Parameters;
 
 /** A command with which an owner has a say in one change to the current version. */
 abstract class OwnerCommand extends AdminCommand {
+  static final String OWNER_HELP =
+      "On a local cluster, the owner to be. With --credentials, the certificate says.";
+
   static final class What {
     @Parameters(paramLabel = "FILE", description = "The policy that is to be applied.")
     private @Nullable Path file;
@@ -25,19 +28,20 @@ abstract class OwnerCommand extends AdminCommand {
   @ArgGroup(multiplicity = "1")
   private What what;
 
-  @Option(
-      names = "--owner",
-      description =
-          "On a local cluster, the owner to be. With --credentials, the certificate says.")
+  @Option(names = "--owner", description = OWNER_HELP)
   private String owner = Role.OWNER.unit();
 
   @Option(names = "--replaces", paramLabel = "VERSION", description = "Fail unless it is current.")
   @Nullable Long replaces;
 
+  private @Nullable PolicyFile read;
+
   Change change() throws IOException {
-    return what.file == null
-        ? Change.newBuilder().setRollbackTo(what.rollback).build()
-        : AdminClient.change(PolicyFile.read(what.file));
+    if (what.file == null) {
+      return Change.newBuilder().setRollbackTo(what.rollback).build();
+    }
+    read = PolicyFile.read(what.file);
+    return AdminClient.change(read.text());
   }
 
   @Override
@@ -47,6 +51,6 @@ abstract class OwnerCommand extends AdminCommand {
 
   @Override
   String explain(String rejection) {
-    return PolicyFile.locate(what.file, rejection);
+    return PolicyFile.locate(read, rejection);
   }
 }

@@ -28,9 +28,12 @@ public final class ShadowCommand extends AdminCommand {
   @ArgGroup(multiplicity = "1")
   private What what;
 
+  private @Nullable PolicyFile read;
+
   @Override
   int run(AdminClient admin) throws IOException {
-    admin.shadow(what.file == null ? null : PolicyFile.read(what.file));
+    read = what.file == null ? null : PolicyFile.read(what.file);
+    admin.shadow(read == null ? null : read.text());
     output.result(
         new Result(!what.stop),
         what.stop
@@ -41,6 +44,6 @@ public final class ShadowCommand extends AdminCommand {
 
   @Override
   String explain(String rejection) {
-    return PolicyFile.locate(what.file, rejection);
+    return PolicyFile.locate(read, rejection);
   }
 }

@@ -81,9 +81,10 @@ public final class DiffCommand implements Subcommand {
     try (var admin = control.client(credentials);
         var audit = AuditReader.across(credentials, Suppliers.memoize(admin::knownCells))) {
       Policy current = admin.policy();
-      Policy candidate = PolicyFile.after(current, file);
+      PolicyFile read = PolicyFile.read(file);
+      Policy candidate = read.after(current);
       // First, as it has the enforcers report their last seconds.
-      var copies = CopiesView.of(admin.copies(AdminClient.change(PolicyFile.read(file))));
+      var copies = CopiesView.of(admin.copies(AdminClient.change(read.text())));
       Replay replay = Replay.of(audit.flows(since, Instant.now()), current, candidate);
       return new Result(current.version(), Diff.between(current, candidate), replay, copies);
     }

@@ -1,0 +1,66 @@
+package dev.pmesh.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.Approval;
+import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.protocol.wire.RootState;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PendingApprovalsTest {
+  private static final String TEXT = "{purposes: [ads], categories: {}, destinations: {%s}}";
+  private static final long WEEK = Duration.ofDays(7).toMillis();
+
+  private Ledger ledger = new Ledger(RootState.newBuilder().setFormat(Ledger.FORMAT).build());
+
+  @BeforeEach
+  void twoApprovalsAndThenAnotherVersion() {
+    Approval.Builder approval = Approval.newBuilder().setDigest("d").setOwner("earlier build");
+    ledger.apply(Ledger.command().setApproval(approval).build());
+    approval.setOwner("privacy").setGist("g").addRules("destinations/table:eu/x");
+    ledger.apply(Ledger.command().setApproval(approval).build());
+    assertThat(ledger.approvers("d", "", 0)).containsExactly("earlier build", "privacy");
+    commit("");
+  }
+
+  private void commit(String destinations) {
+    Policy now = ledger.view().policy();
+    Command.Builder commit = Ledger.command();
+    commit
+        .getVersionBuilder()
+        .setReplaces(now.version())
+        .setResume(ledger.view().suspended())
+        .setDelta(ByteString.copyFrom(now.next(TEXT.formatted(destinations)).deltaFrom(now)));
+    assertThat(ledger.apply(commit.build()).getMessage()).isEmpty();
+  }
+
+  @Test
+  void onlyOneWithAGistLastsAlsoInASnapshotAndOnlyForAWeek() {
+    ledger = new Ledger(ledger.save());
+
+    assertThat(ledger.approvers("d", "", 0)).isEmpty();
+    assertThat(ledger.approvers("other", "g", WEEK - 1)).containsExactly("privacy");
+    assertThat(ledger.approvers("other", "g", WEEK)).isEmpty();
+  }
+
+  @Test
+  void anEditOfItsRuleEndsItEvenIfThatIsUndone() {
+    commit("'table:eu/x': {kind: table, carrier: true}");
+    commit("");
+
+    assertThat(ledger.approvers("other", "g", 0)).isEmpty();
+  }
+
+  @Test
+  void aBackupsApprovalMayHaveBeenUsedSince() {
+    ledger = new Ledger(ledger.save().toBuilder().setSuspended(true).build());
+    assertThat(ledger.approvers("other", "g", 0)).isEmpty();
+
+    commit("");
+    assertThat(ledger.approvers("other", "g", 0)).isEmpty();
+  }
+}
