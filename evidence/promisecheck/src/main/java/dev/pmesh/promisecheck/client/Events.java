@@ -35,7 +35,7 @@ final class Events {
 
   Events(Service service) {
     this.service = service;
-    kafka = new GuardedKafka(service.enforcer(), service.site().brokers());
+    kafka = service.site().kafka(service.enforcer());
     SplittableRandom random =
         new SplittableRandom(service.site().seed() ^ service.name().hashCode());
     crashAt = Event.now() + random.nextLong(20, 60) * Event.SECOND;
@@ -45,7 +45,9 @@ final class Events {
     Producer<String, String> producer =
         kafka.producer(new StringSerializer(), new StringSerializer());
     service.repeat("produce", 1, random -> send(producer, Rules.TOPIC, Rules.draw(random), random));
-    service.trickle("order", random -> send(producer, Rules.ORDERS, Rules.draw(random), random));
+    if (!service.site().stock()) {
+      service.trickle("order", random -> send(producer, Rules.ORDERS, Rules.draw(random), random));
+    }
     service.trickle("faulty", random -> send(producer, Rules.FAULTY, Rules.draw(random), random));
     service.trickle(
         "faith",

@@ -113,6 +113,6 @@ record Offers(Service service) {
   }
 
   private GuardedKafka kafka() {
-    return new GuardedKafka(service.enforcer(), service.site().brokers());
+    return service.site().kafka(service.enforcer());
   }
 }

@@ -112,7 +112,9 @@ public final class ServiceMain {
     calls.serve(relay::pass);
     new Events(service).consumeBatches(truth -> relay.write(Payload.of(truth)), Rules.TOPIC);
     new Web(service).serve(records);
-    new Events(service).digestOrders();
+    if (!service.site().stock()) {
+      new Events(service).digestOrders();
+    }
     new Events(service).parkFaulty();
     if (Boolean.getBoolean(Offer.PROPERTY)) {
       new Offers(service).relay(new Rows(service).pool(), records);
@@ -143,7 +145,9 @@ public final class ServiceMain {
       DataSource standby = rows.standby(copy);
       service.trickle("standby " + copy, random -> bulk.read(Hop.STANDBY, standby, random));
     }
-    new State(service).start();
+    if (!service.site().stock()) {
+      new State(service).start();
+    }
     web.serve(records);
   }
 

@@ -1,8 +1,12 @@
 package dev.pmesh.promisecheck.client;
 
 import com.google.common.net.HostAndPort;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.promisecheck.history.Event;
+import dev.pmesh.protocol.tls.Credentials;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +31,20 @@ public record Site(
     List<Long> surges) {
   /** How long a surge lasts, in seconds. */
   public static final int SURGE = 10;
+
+  /** On unmodified brokers, this property names the Kafka adapter's own credentials. */
+  public static final String STOCK = "promisecheck.stock";
+
+  /** Unmodified brokers get no transactions and no keyed state, which the adapter refuses there. */
+  boolean stock() {
+    return System.getProperty(STOCK) != null;
+  }
+
+  GuardedKafka kafka(Enforcer enforcer) {
+    return stock()
+        ? new GuardedKafka(enforcer, brokers, Credentials.load(Path.of(System.getProperty(STOCK))))
+        : new GuardedKafka(enforcer, brokers);
+  }
 
   boolean surging(long time) {
     return surges.stream().anyMatch(from -> time >= from && time < from + SURGE * Event.SECOND);

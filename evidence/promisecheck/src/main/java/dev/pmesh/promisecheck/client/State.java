@@ -24,7 +24,7 @@ final class State {
   State(Service service) {
     this.service = service;
     partition = service.name().equals(Rules.ADS) ? 0 : 1;
-    GuardedKafka kafka = new GuardedKafka(service.enforcer(), service.site().brokers());
+    GuardedKafka kafka = service.site().kafka(service.enforcer());
     // Opened at first use, and again if that failed, since the brokers may be down at the start.
     entries =
         Suppliers.memoize(

@@ -28,6 +28,9 @@ public record Event(
   /** For an event at which no label can be seen. */
   public static final int NO_LABEL = -1;
 
+  /** The subject of a finished run that had no transactions and no keyed state. */
+  public static final String ON_STOCK_STORES = "stock run";
+
   public static final long SECOND = 1_000_000;
 
   /** The property that gives a process a clock which never steps: its monotonic clock's zero. */

@@ -103,6 +103,9 @@ final class Stalls {
     if (run.hop() == Event.Hop.SIDECAR) {
       flows.putAll(THROUGH_SIDECARS);
     }
+    if (run.subject().equals(Event.ON_STOCK_STORES)) {
+      flows.keySet().removeIf(flow -> flow.startsWith("TRANSACTION") || flow.startsWith("STATE"));
+    }
     flows.keySet().forEach(flow -> moved.put(flow, new BitSet()));
     for (Event fault :
         Stream.concat(evidence.faults.stream(), evidence.returns.stream()).toList()) {

@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -47,8 +48,8 @@ final class Database extends Victim {
     int index = Layout.DATABASES.indexOf(name);
     // The earlier release has two servers and no keepers. The third copy's keeper waits for them.
     Child child =
-        machine.options.upgrades() && index < 2
-            ? startAsOneOfTwo(machine, index)
+        machine.options.stock || (machine.options.upgrades() && index < 2)
+            ? startWithNoKeeper(machine, index)
             : Child.start(shard.launch(node, machine.layout.topology.rootAddresses()));
     return new Database(machine, shard, node, child);
   }
@@ -64,10 +65,13 @@ final class Database extends Victim {
             machine.folder.credentials(new Identity(Role.STORE, name), host));
   }
 
-  private static Child startAsOneOfTwo(Machine machine, int index) throws InterruptedException {
-    PostgresNode node =
-        server(machine, Layout.DATABASES.get(index))
-            .standbyNames(List.of(Layout.DATABASES.get(1 - index)));
+  private static Child startWithNoKeeper(Machine machine, int index) throws InterruptedException {
+    List<String> others =
+        new ArrayList<>(Layout.DATABASES.subList(0, machine.options.stock ? 3 : 2));
+    PostgresNode node = server(machine, others.remove(index)).standbyNames(others);
+    if (machine.options.stock) {
+      StockStores.untune(node);
+    }
     if (index == 0) {
       node.createIfAbsent();
     } else {

@@ -45,6 +45,10 @@ public final class Options {
       return this == STORES || this == NODES;
     }
 
+    boolean needsNoKeepers() {
+      return this == PROCESSES || this == CRASHES || this == NONE;
+    }
+
     boolean overlap() {
       return this != OUTAGES
           && this != OVERLOAD
@@ -93,6 +97,11 @@ public final class Options {
 
   @Option(names = "--sidecars", description = "Add a model and a consumer behind sidecars.")
   boolean sidecars;
+
+  @Option(
+      names = "--stock",
+      description = "Use unmodified Kafka, and PostgreSQL with no keepers and so no failover.")
+  boolean stock;
 
   @Option(names = "--roots")
   int roots = 3;
@@ -146,6 +155,10 @@ public final class Options {
     }
     if (sidecars && (!alone() || upgrades())) {
       throw new IllegalArgumentException("--sidecars needs one machine and no upgrade");
+    }
+    if (stock && (upgrades() || sidecars || !alone() || !faults.needsNoKeepers())) {
+      throw new IllegalArgumentException(
+          "--stock needs one machine, no upgrade or sidecars, and --faults processes, crashes or none");
     }
     if (faults == Faults.UPKEEP && (roots != 3 || !alone())) {
       throw new IllegalArgumentException("Upkeep needs three roots on one machine");

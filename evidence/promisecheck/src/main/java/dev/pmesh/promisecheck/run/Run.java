@@ -81,7 +81,11 @@ public final class Run {
       Cluster cluster = new Cluster(layout.topology, options.host, machine.folder);
       // Logs must outlive a node's disk.
       cluster.decorate(
-          (place, launch) -> {
+          (place, ours) -> {
+            Launch launch =
+                options.stock && place.kind() == Place.Kind.BROKER
+                    ? StockStores.broker(machine, place)
+                    : ours;
             Launch logged =
                 machine.upgrade.first(
                     place.name(),
@@ -115,7 +119,7 @@ public final class Run {
       databases.add(Database.start(machine, name));
     }
     victims.addAll(databases);
-    if (!options.upgrades()) {
+    if (!options.upgrades() && !options.stock) {
       databases.forEach(Database::awaitServing);
     }
   }
@@ -192,7 +196,7 @@ public final class Run {
           new Event(
               Kind.FINISHED,
               options.sidecars ? Hop.SIDECAR : Hop.NONE,
-              "run",
+              options.stock ? Event.ON_STOCK_STORES : "run",
               copying,
               0,
               0,
@@ -282,6 +286,10 @@ public final class Run {
       List<String> flags = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", AgentJar.option()));
       if (options.faults == Options.Faults.CLOCKS) {
         flags.add(WallClock.steadyRecords());
+      }
+      if (options.stock) {
+        Path adapter = machine.folder.credentials(new Identity(Role.SERVICE, ".kafka")).dir();
+        flags.add("-D" + Site.STOCK + "=" + adapter);
       }
       flags.add("-D" + Offer.PROPERTY + "=" + options.consent);
       Launch launch =

@@ -29,11 +29,11 @@ public record BrokerAddress(String host, int clientPort, int controllerPort, int
         Integer.parseInt(parts[3]));
   }
 
-  String client() {
+  public String client() {
     return host + ":" + clientPort;
   }
 
-  String controller() {
+  public String controller() {
     return host + ":" + controllerPort;
   }
 

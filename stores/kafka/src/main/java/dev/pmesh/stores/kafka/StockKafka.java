@@ -3,6 +3,7 @@ package dev.pmesh.stores.kafka;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.stores.Child;
 import dev.pmesh.stores.Jvm;
+import dev.pmesh.stores.Launch;
 import dev.pmesh.stores.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,11 +105,24 @@ public final class StockKafka implements AutoCloseable {
 
   private Child start(Path folder, int id, int port) {
     List<String> options = List.of("-Djava.security.auth.login.config=" + dir.resolve("jaas.conf"));
-    List<String> args = List.of(folder.toString(), Integer.toString(id), cluster);
-    Child broker =
-        Child.start(Jvm.launch("stock-kafka", folder, 384, options, Main.class.getName(), args));
+    List<String> logins =
+        USERS.stream().map("SCRAM-SHA-512=[name=%1$s,password=%1$s-secret]"::formatted).toList();
+    Launch launch = launch("stock-kafka", folder, id, cluster, 384, options);
+    for (String login : logins) {
+      launch = launch.with(login);
+    }
+    Child broker = Child.start(launch);
     broker.await("listening", Duration.ofMinutes(2), () -> Ports.listening("127.0.0.1", port));
     return broker;
+  }
+
+  /**
+   * Runs Kafka's own program on a folder's {@code server.properties}, and formats its logs once.
+   */
+  public static Launch launch(
+      String name, Path folder, int id, String cluster, int heapMb, List<String> options) {
+    List<String> args = List.of(folder.toString(), Integer.toString(id), cluster);
+    return Jvm.launch(name, folder, heapMb, options, Main.class.getName(), args);
   }
 
   private static String module(String mechanism, String user) {
@@ -149,10 +163,8 @@ public final class StockKafka implements AutoCloseable {
           .setControllerListenerName("CONTROLLER")
           .setMetadataLogDirectory(logs)
           .addDirectory(logs)
-          .setScramArguments(
-              USERS.stream()
-                  .map("SCRAM-SHA-512=[name=%1$s,password=%1$s-secret]"::formatted)
-                  .toList())
+          .setIgnoreFormatted(true)
+          .setScramArguments(List.of(args).subList(3, args.length))
           .run();
       Kafka.main(new String[] {Path.of(args[0], "server.properties").toString()});
     }
