@@ -38,6 +38,7 @@
     <module>traffic</module>
     <module>evidence/tidewell</module>
     <module>evidence/checker</module>
+    <module>evidence/deployment</module>
     <module>evidence/expected</module>
     <module>evidence/promisecheck</module>
     <module>evidence/runner</module>

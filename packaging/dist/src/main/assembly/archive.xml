@@ -24,6 +24,9 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>examples/starter/**</include>
+        <include>packaging/helm/**</include>
+        <include>packaging/image/**</include>
+        <include>packaging/systemd/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>

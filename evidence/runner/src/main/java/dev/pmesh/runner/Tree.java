@@ -68,6 +68,9 @@ record Tree(Path root, Map<String, List<String>> parts) {
     if (file.startsWith("docs/") || file.matches("[^/]+\\.md")) {
       return List.of(COMMAND);
     }
+    if (file.matches("packaging/(helm|image|systemd)/.*")) {
+      return List.of("evidence/deployment");
+    }
     if (file.startsWith(WORKLOADS + "/")) {
       return List.of(STAND_IN);
     }
