@@ -9,7 +9,8 @@ import java.util.Queue;
 
 /**
  * Hands out jobs longest first, and no more at once than their budgets allow. Jobs that keep to a
- * timetable have half of the cores to themselves until the last of them has ended.
+ * timetable have half of the cores to themselves until the last of them has ended. Jobs with no
+ * deadline take what those leave idle, and need no budget.
  */
 final class Agenda {
   /** Budgets are means. Above this share, jobs are in their bursts, and no more start. */
@@ -33,6 +34,14 @@ final class Agenda {
     jobs.stream()
         .sorted(Comparator.comparing(costs::seconds, Comparator.reverseOrder()))
         .forEach(job -> (costs.hasTimetable(job) ? waitingTimed : waiting).add(job));
+  }
+
+  /** Takes out the jobs that can run on the timetables' cores while those are idle. */
+  List<Job> takeFillers() {
+    List<Job> fillers =
+        waiting.stream().filter(job -> commonCores() < cores && costs.hasNoDeadline(job)).toList();
+    waiting.removeAll(fillers);
+    return fillers;
   }
 
   /** How many cores the jobs with no timetable may use now. */

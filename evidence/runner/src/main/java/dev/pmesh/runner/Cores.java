@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The cores that this process may use, and how busy they are. */
 final class Cores {
@@ -29,8 +30,16 @@ final class Cores {
 
   /** The start of a command that keeps to so many of them. */
   List<String> pin(int count) {
-    return List.of(
-        "taskset", "-c", ids.stream().limit(count).map(String::valueOf).collect(joining(",")));
+    return List.of("taskset", "-c", listed(ids.stream().limit(count)));
+  }
+
+  /** The start of a command that keeps off so many, and gives way to any other on the rest. */
+  List<String> idleBeyond(int count) {
+    return List.of("taskset", "-c", listed(ids.stream().skip(count)), "chrt", "--idle", "0");
+  }
+
+  private static String listed(Stream<Integer> some) {
+    return some.map(String::valueOf).collect(joining(","));
   }
 
   /** The share of so many of them that was in use since the last call. */

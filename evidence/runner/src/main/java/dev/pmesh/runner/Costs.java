@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** What each job is expected to take, and which jobs have faults and deadlines. */
-record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad) {
+record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad, Pattern patient) {
   /** Wall time, and the mean number of busy cores. */
   record Cost(double seconds, double cores) {}
 
@@ -32,7 +32,10 @@ record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad) {
           fields[0], new Cost(Double.parseDouble(fields[1]), Double.parseDouble(fields[2])));
     }
     return new Costs(
-        measured, anyOf(root.resolve(".ci/faults")), anyOf(root.resolve(".ci/faults-under-load")));
+        measured,
+        anyOf(root.resolve(".ci/faults")),
+        anyOf(root.resolve(".ci/faults-under-load")),
+        anyOf(root.resolve(".ci/no-deadlines")));
   }
 
   private static Pattern anyOf(Path file) throws IOException {
@@ -70,6 +73,10 @@ record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad) {
 
   boolean hasTimetable(Job job) {
     return underLoad.matcher(job.name()).find();
+  }
+
+  boolean hasNoDeadline(Job job) {
+    return patient.matcher(job.name()).find();
   }
 
   boolean hasFaults(Job job) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,10 +27,12 @@ final class Machine {
   private static final List<String> OWN_SEGMENTS = List.of("unshare", "--ipc");
 
   private final Path root;
+  private final Map<String, String> environment;
   private final List<String> ownNetwork;
   private final List<String> ownSegments;
 
-  Machine(Path root) throws IOException, InterruptedException {
+  Machine(Path root, Map<String, String> environment) throws IOException, InterruptedException {
+    this.environment = environment;
     this.root = root;
     ownNetwork = ifAllowed(OWN_NETWORK);
     ownSegments = ifAllowed(OWN_SEGMENTS);
@@ -58,8 +61,10 @@ final class Machine {
     command.addAll(job.command());
 
     long start = System.nanoTime();
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     Process process =
-        new ProcessBuilder(command)
+        builder
             .directory(job.folder().toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -21,12 +22,13 @@ public final class Main {
       Usage: ./test [OPTION]... [MODULE | CLASS | CLASS#METHOD]...
       With no name and no --changed, it runs every check. CORES=N limits the cores that it fills.
         --changed[=COMMIT]  the checks that the changes since HEAD, or that commit, can reach
+        --only-build        build for those checks, and run none
         --no-build          use the last build
         --no-lint           leave out the format and the linters
         --no-skips          fail if a test was skipped in all its runs
         --measure           rewrite .ci/costs.tsv from this run, which should be a full one""";
   private static final Set<String> FLAGS =
-      Set.of("--no-build", "--no-lint", "--no-skips", "--measure");
+      Set.of("--only-build", "--no-build", "--no-lint", "--no-skips", "--measure");
   private static final int TICK_MILLIS = 200;
   private static final Path ROOT = Path.of("").toAbsolutePath();
 
@@ -49,8 +51,14 @@ public final class Main {
     if (!args.contains("--no-build") && !selection.modules().isEmpty() && !build(selection)) {
       return false;
     }
+    if (args.contains("--only-build")) {
+      return true;
+    }
     Report report = new Report(System.out);
-    List<Outcome> outcomes = run(selection.jobs(!args.contains("--no-lint")), report);
+    // Only a run of everything has built every jar, and starts enough nodes to gain.
+    boolean whole = FLAGS.containsAll(args);
+    Machine machine = new Machine(ROOT, whole ? NodeArchive.begin(ROOT) : Map.of());
+    List<Outcome> outcomes = run(selection.jobs(!args.contains("--no-lint")), machine, report);
     if (args.contains("--measure")) {
       Costs.write(ROOT, outcomes);
     }
@@ -111,18 +119,21 @@ public final class Main {
     return built;
   }
 
-  private static List<Outcome> run(List<Job> jobs, Report report)
+  private static List<Outcome> run(List<Job> jobs, Machine machine, Report report)
       throws IOException, InterruptedException, ExecutionException {
     String limit = System.getenv("CORES");
     int cores =
         limit == null ? Runtime.getRuntime().availableProcessors() : Integer.parseInt(limit);
     Costs costs = Costs.read(ROOT);
     Agenda agenda = new Agenda(jobs, costs, cores);
-    Machine machine = new Machine(ROOT);
     CompletionService<Outcome> running =
         new ExecutorCompletionService<>(Executors.newCachedThreadPool());
     List<Outcome> outcomes = new ArrayList<>();
     Cores all = new Cores();
+    for (Job job : limit == null ? agenda.takeFillers() : List.<Job>of()) {
+      List<String> pinning = all.idleBeyond(agenda.commonCores());
+      var unused = running.submit(() -> machine.run(job, false, pinning));
+    }
     while (outcomes.size() < jobs.size()) {
       // A run that fills only a part of the machine cannot keep cores free.
       boolean divided = limit == null && agenda.commonCores() < cores;

@@ -23,7 +23,10 @@ class AgendaTest {
             .map(name -> new Job(name, Path.of(""), List.of()))
             .toList();
     return new Agenda(
-        jobs, new Costs(measured, Pattern.compile(faults), Pattern.compile(timed)), cores);
+        jobs,
+        new Costs(
+            measured, Pattern.compile(faults), Pattern.compile(timed), Pattern.compile("middle")),
+        cores);
   }
 
   private static List<String> start(Agenda agenda, double busy) {
@@ -51,6 +54,15 @@ class AgendaTest {
     assertThat(start(agenda, 1)).containsExactly("long", "middle");
     agenda.ended("middle");
     assertThat(start(agenda, 1)).containsExactly("unlisted");
+  }
+
+  @Test
+  void aJobWithNoDeadlineFillsATimetablesCoresAndLeavesItsBudgetToOthers() {
+    Agenda agenda = agenda(10, "none", "long");
+
+    assertThat(agenda.takeFillers()).extracting(Job::name).containsExactly("middle");
+    assertThat(start(agenda, 0)).containsExactly("long", "unlisted");
+    assertThat(agenda(10, "none").takeFillers()).isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +22,8 @@ class MachineTest {
     String leak = "ipcmk --shmem " + ODD_SIZE + " && cat " + SEGMENTS;
 
     Outcome outcome =
-        new Machine(root).run(new Job("leak", root, List.of("sh", "-c", leak)), faults, List.of());
+        new Machine(root, Map.of())
+            .run(new Job("leak", root, List.of("sh", "-c", leak)), faults, List.of());
 
     assertThat(outcome.log()).content().contains(" " + ODD_SIZE + " ");
     assertThat(Files.readAllLines(Path.of(SEGMENTS)))

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,7 @@ class ReportTest {
   private final Report report = new Report(new PrintStream(printed, true, UTF_8));
 
   private Outcome run(String script, boolean faults) throws Exception {
-    return new Machine(root)
+    return new Machine(root, Map.of())
         .run(
             new Job("job", Job.results(root, "job"), List.of("sh", "-c", script)),
             faults,

@@ -4,6 +4,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -52,8 +53,11 @@ public final class Jvm {
         command.add("-D" + property + "=" + value);
       }
     }
+    Optional<SharedClasses> shared = SharedClasses.of(mainClass);
+    shared.ifPresent(classes -> command.addAll(classes.options()));
     command.addAll(options);
-    command.addAll(List.of("-cp", absoluteClassPath(), mainClass));
+    String archived = shared.map(classes -> classes.classPath() + File.pathSeparator).orElse("");
+    command.addAll(List.of("-cp", archived + absoluteClassPath(), mainClass));
     command.addAll(args);
     return new Launch(name, command, dir);
   }

@@ -10,6 +10,7 @@ import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.stores.Jvm;
 import dev.pmesh.stores.Launch;
+import dev.pmesh.stores.SharedClasses;
 import dev.pmesh.stores.postgres.PostgresNode;
 import dev.pmesh.stores.postgres.RevokedClients;
 import java.io.IOException;
@@ -45,7 +46,9 @@ record Launches(Topology topology, ClusterFolder folder) {
         node.name(),
         folder.nodeDir(node),
         CONTROL_HEAP_MB,
-        NodeJvm.options(folder.nodeDir(node)),
+        SharedClasses.of(ConsoleMain.class.getName()).isPresent()
+            ? NodeJvm.SHALLOW_INLINING
+            : NodeJvm.options(folder.nodeDir(node)),
         ConsoleMain.class.getName(),
         args);
   }
