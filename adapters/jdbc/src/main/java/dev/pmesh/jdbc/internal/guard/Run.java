@@ -325,11 +325,16 @@ final class Run {
     if (!database.tryNoteWrite()) {
       session().database().noteWrite();
     }
-    Input whole = write().whole();
-    if (!whole.table().highWater().covers(label.anonymous())
-        || !whole.suitsOpenSink(gate.policy(), label)) {
-      new TableLabels(session(), plans, whole).raiseHighWater(label);
+    if (!isAdmitted(label)) {
+      tableLabels().raiseHighWater(label);
     }
+  }
+
+  /** Whether {@link TableLabels#raiseHighWater} would have nothing to do. */
+  private boolean isAdmitted(Label row) {
+    Input whole = write().whole();
+    return whole.table().highWater().covers(row.anonymous())
+        && whole.suitsOpenSink(gate.policy(), row);
   }
 
   private void countFlows() {
@@ -364,7 +369,8 @@ final class Run {
       plan = marksAll ? plan : plan.in(form);
     }
     if (any || marksAll) {
-      marked = tableLabels().mark(label);
+      Label allowed = checks().tryMarked(label);
+      marked = allowed != null && isAdmitted(allowed) ? allowed : tableLabels().mark(label);
     }
   }
 

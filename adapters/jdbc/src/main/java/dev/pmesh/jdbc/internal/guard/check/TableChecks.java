@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.spi.Divisible;
 import dev.pmesh.jdbc.internal.guard.plan.ConsentFilter;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -55,10 +56,20 @@ public record TableChecks(Gate gate, Target table) {
   public Label marked(Label label) {
     Zone zone = gate.zone();
     Denial.requireNone(gate.tryMix(zone, label, table));
-    if (ConsentFilter.enforced(gate.policy(), List.of(table)).isNeeded()) {
+    if (needsConsent()) {
       throw gate.reject(zone, label, table, Gate.MIXING_RULE).await();
     }
     return label.about(Subjects.STRANGERS);
+  }
+
+  /** The same, but null where that would block. Nothing is audited or counted. */
+  public @Nullable Label tryMarked(Label label) {
+    boolean divided = gate.zone().owner() instanceof Divisible batch && batch.divide();
+    return divided || needsConsent() ? null : label.about(Subjects.STRANGERS);
+  }
+
+  private boolean needsConsent() {
+    return ConsentFilter.enforced(gate.policy(), List.of(table)).isNeeded();
   }
 
   /** Checks a label once more and keeps it in flight: one that was sent, or arose in the table. */
