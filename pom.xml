@@ -21,6 +21,7 @@
     <module>adapters/jdbc</module>
     <module>adapters/pipeline</module>
     <module>adapters/redis</module>
+    <module>adapters/s3</module>
     <module>adapters/sql</module>
     <module>adapters/spring</module>
     <module>adapters/webflux</module>
@@ -60,6 +61,7 @@
     <maven.deploy.skip>${unpublished}</maven.deploy.skip>
     <maven.source.skip>${unpublished}</maven.source.skip>
     <maven.javadoc.skip>${unpublished}</maven.javadoc.skip>
+    <aws.version>2.59.7</aws.version>
     <bytebuddy.version>1.18.17</bytebuddy.version>
     <calcite.version>1.42.0</calcite.version>
     <grpc.version>1.85.1</grpc.version>
@@ -224,6 +226,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-redis</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -413,6 +420,21 @@
         <groupId>io.lettuce</groupId>
         <artifactId>lettuce-core</artifactId>
         <version>7.4.1.RELEASE</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>s3</artifactId>
+        <version>${aws.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>apache5-client</artifactId>
+        <version>${aws.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>netty-nio-client</artifactId>
+        <version>${aws.version}</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

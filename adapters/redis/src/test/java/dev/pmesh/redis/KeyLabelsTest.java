@@ -11,6 +11,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Sweep;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import io.lettuce.core.RedisClient;
@@ -67,17 +68,22 @@ class KeyLabelsTest {
 
   private static Site site;
   private static TestMesh mesh;
+  private static Exits exits;
   private static int emptied;
 
   @BeforeAll
   static void start(@TempDir Path folder) {
     site = new Site(folder);
     mesh = TestMesh.start(POLICY);
+    var unused = mesh.enforcer("ads"); // Its credentials are files.
+    exits = Exits.guard(mesh.enforcer("app").gate());
   }
 
   @AfterAll
   static void stop() {
+    exits.close();
     mesh.close();
+    Exits.forgetClosed();
     site.close();
   }
 
@@ -335,6 +341,17 @@ class KeyLabelsTest {
         assertThat(two.get(0).reactive().hget("k:all", "n").block()).isEqualTo("600");
         assertThat(Zone.current().label()).isEqualTo(mesh.label("religion", "city"));
       }
+    }
+  }
+
+  @Test
+  void aPlainClientOnTheSameResourcesIsStillAnExit() {
+    try (RedisClient guarded = site.lettuce(mesh.enforcer("app"));
+        RedisClient plain = site.plainLettuce();
+        Scope request = mesh.enforcer("app").enter("entry", mesh.label("religion"))) {
+      assertThat(guarded.connect().sync().set("k:1", "quaker")).isEqualTo("OK");
+      Throwable thrown = catchThrowable(plain::connect);
+      assertThat(FlowException.behind(thrown)).isNotNull();
     }
   }
 

@@ -26,6 +26,7 @@ class AdapterImportsTest {
           "adapters/http",
           "adapters/kafka",
           "adapters/redis",
+          "adapters/s3",
           "adapters/webflux",
           "servers/sidecar",
           "examples/adapter");

@@ -3,6 +3,7 @@ package dev.pmesh.redis.internal;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Agent;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -182,6 +183,10 @@ public final class JedisConnection extends Connection {
       List<@Nullable Object> all = new ArrayList<>(items.size());
       items.forEach(item -> all.add(toJedis(item)));
       return all;
+    } else if (reply instanceof ByteBuffer value) {
+      byte[] bytes = new byte[value.remaining()];
+      value.get(bytes);
+      return bytes;
     } else if (reply instanceof Reply.Failure failure) {
       return failure.thrown() == null ? new JedisDataException(failure.text()) : failure.thrown();
     }

@@ -69,7 +69,7 @@ final class Key {
     }
     int start = Stored.valueAt(stored);
     Denied.unless(store.read(zone, item, Stored.seal(stored, start)));
-    return Arrays.copyOfRange(stored, start, stored.length);
+    return ByteBuffer.wrap(stored, start, stored.length - start);
   }
 
   /** Whether it is there, and an erased member's. */

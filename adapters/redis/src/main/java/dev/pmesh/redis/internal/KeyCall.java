@@ -9,7 +9,6 @@ import dev.pmesh.redis.internal.Command.Way;
 import dev.pmesh.redis.internal.Key.Use;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -312,18 +311,18 @@ final class KeyCall extends Call {
     if (arguments == given) {
       return found;
     }
-    byte[] value = found instanceof byte[] bytes ? bytes : Key.NOTHING;
-    return name.equals("STRLEN") ? (Object) (long) value.length : range(value);
+    ByteBuffer value = found instanceof ByteBuffer bytes ? bytes : ByteBuffer.allocate(0);
+    return name.equals("STRLEN") ? (Object) (long) value.remaining() : range(value);
   }
 
   /** As GETRANGE: both ends count, and a negative one is from the value's end. */
-  private byte[] range(byte[] value) {
+  private Object range(ByteBuffer value) {
     long start = number(2);
     long end = number(3);
-    long from = Math.max(0, start < 0 ? value.length + start : start);
-    long to = Math.min(value.length - 1, Math.max(0, end < 0 ? value.length + end : end));
+    long from = Math.max(0, start < 0 ? value.remaining() + start : start);
+    long to = Math.min(value.remaining() - 1, Math.max(0, end < 0 ? value.remaining() + end : end));
     return from > to || (start < 0 && end < 0 && start > end)
         ? Key.NOTHING
-        : Arrays.copyOfRange(value, (int) from, (int) to + 1);
+        : value.slice(value.position() + (int) from, (int) (to - from) + 1);
   }
 }

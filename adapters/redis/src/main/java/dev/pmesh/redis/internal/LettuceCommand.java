@@ -136,6 +136,8 @@ final class LettuceCommand extends Command<byte[], byte[], Object>
   static void replay(Object reply, CommandOutput<?, ?, ?> output, int depth) {
     if (reply instanceof byte[] bytes) {
       output.set(ByteBuffer.wrap(bytes));
+    } else if (reply instanceof ByteBuffer value) {
+      output.set(value);
     } else if (reply instanceof Long number) {
       output.set(number.longValue());
     } else if (reply instanceof List<?> items) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replies are as in RESP2: a {@code byte[]}, a {@code Long}, a {@code List} of replies, or one of
- * these.
+ * these. A string's value is a {@code ByteBuffer} over what was stored, which spares a copy.
  */
 final class Reply {
   enum Nil {

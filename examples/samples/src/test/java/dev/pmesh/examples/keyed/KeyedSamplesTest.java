@@ -10,13 +10,20 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.stock.RedisServer;
+import dev.pmesh.stock.SeaweedServer;
 import dev.pmesh.testkit.TestMesh;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 class KeyedSamplesTest {
   private static final String POLICY =
@@ -29,6 +36,7 @@ class KeyedSamplesTest {
         ads: {kind: service, purposes: [ads]}
         "table:redis.cache/bio": {kind: table, carrier: true}
         "table:redis.cache/visits": {kind: table, carrier: true}
+        "table:s3/photos": {kind: table, carrier: true}
       sources:
         home: []
         edit: [religion]
@@ -67,6 +75,39 @@ class KeyedSamplesTest {
         try (Scope request = ads.enter("home")) {
           assertThat(advertisers.bio(2, member -> "lost")).isEqualTo("likes hills");
           assertThatThrownBy(() -> advertisers.bio(1, member -> "lost"))
+              .isInstanceOf(BlockedException.class);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aFaithInABucketClosesItsObjectAndNoOther() throws IOException {
+    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    System.setProperty("aws.disableEc2Metadata", "true");
+    var keys = AwsBasicCredentials.create(SeaweedServer.ACCESS_KEY, SeaweedServer.SECRET_KEY);
+    try (SeaweedServer server = new SeaweedServer(folder)) {
+      S3ClientBuilder settings =
+          S3Client.builder()
+              .endpointOverride(server.endpoint())
+              .forcePathStyle(true)
+              .region(Region.US_EAST_1)
+              .credentialsProvider(StaticCredentialsProvider.create(keys));
+      try (Photos own = new Photos(profiles, settings);
+          Photos advertisers = new Photos(ads, settings)) {
+        try (Scope request = profiles.enter("home")) {
+          own.createBucket();
+        }
+        try (Scope request = profiles.enter("edit")) {
+          own.save(1, "meeting-house.jpg", new byte[] {1});
+        }
+        try (Scope request = profiles.enter("home")) {
+          own.save(1, "hills.jpg", new byte[] {2});
+          assertThat(Zone.current().label()).isEqualTo(Label.PUBLIC);
+        }
+        try (Scope request = ads.enter("home")) {
+          assertThat(advertisers.load(1, "hills.jpg")).containsExactly(2);
+          assertThatThrownBy(() -> advertisers.load(1, "meeting-house.jpg"))
               .isInstanceOf(BlockedException.class);
         }
       }

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "doctor",
     description =
-        "Fail if data in Kafka, PostgreSQL or Redis can be read past the guard, or can lose its label, or if a database cannot commit.")
+        "Fail if data in Kafka, PostgreSQL, Redis or S3 can be read past the guard, or can lose its label, or if a database cannot commit.")
 public final class DoctorCommand implements Subcommand {
   /** What is unusable is refused, and so safe: it is shown, but is no problem. */
   record Finding(String store, List<String> problems, List<String> unusable) {}

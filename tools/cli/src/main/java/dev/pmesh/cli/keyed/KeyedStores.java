@@ -4,12 +4,14 @@ import dev.pmesh.cli.sql.MembersRows;
 import dev.pmesh.enforcer.adapter.Sweep;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.redis.RedisAdmin;
+import dev.pmesh.s3.S3Admin;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** A mixin for commands that go through the stores which keep a label with each key. */
@@ -35,35 +37,63 @@ public final class KeyedStores {
               + " comes from REDISCLI_AUTH, unless the URL has one. May be repeated.")
   private List<RedisOption> redis = new ArrayList<>();
 
+  @Option(
+      names = "--s3",
+      paramLabel = "[BUCKET=]URL",
+      converter = S3Option.Converter.class,
+      description =
+          "The S3 endpoint of one of the policy's buckets, or of all the others. Credentials come"
+              + " from the AWS SDK's variables or profile. May be repeated.")
+  private List<S3Option> s3 = new ArrayList<>();
+
   public boolean given() {
-    return !servers().isEmpty();
+    return !redis.isEmpty() || !s3.isEmpty();
   }
 
-  private List<Server> servers() {
-    return List.copyOf(redis);
+  private List<Server> servers(Policy policy) {
+    List<Server> all = new ArrayList<>(redis);
+    for (S3Option option : s3) {
+      if (option.bucket() != null) {
+        all.add(option);
+      } else {
+        unnamedBuckets(policy).forEach(name -> all.add(new S3Option(name, option.endpoint())));
+      }
+    }
+    return all;
+  }
+
+  private Stream<String> unnamedBuckets(Policy policy) {
+    return S3Admin.buckets(policy).stream()
+        .filter(name -> s3.stream().noneMatch(given -> name.equals(given.bucket())));
   }
 
   /** How to name each server that the policy has and the command line lacks. */
   private List<String> missing(Policy policy) {
-    return RedisAdmin.servers(policy).stream()
-        .filter(name -> redis.stream().noneMatch(given -> given.name().equals(name)))
-        .map(
-            name ->
-                "the Redis server %s was not looked at; name it with --redis %1$s=URL"
-                    .formatted(name))
+    boolean hasAllBuckets = s3.stream().anyMatch(given -> given.bucket() == null);
+    return Stream.concat(
+            RedisAdmin.servers(policy).stream()
+                .filter(name -> redis.stream().noneMatch(given -> given.name().equals(name)))
+                .map(
+                    "the Redis server %s was not looked at; name it with --redis %1$s=URL"
+                        ::formatted),
+            unnamedBuckets(policy)
+                .filter(name -> !hasAllBuckets)
+                .map("the bucket %s was not looked at; name its endpoint with --s3"::formatted))
         .toList();
   }
 
   /** One sentence for each server, for a command that searches none of them. */
   public static List<String> unsearched(Policy policy) {
-    return RedisAdmin.servers(policy).stream()
-        .map(name -> "the Redis server " + name + " may have keys of hers, which are not counted")
+    return Stream.concat(
+            RedisAdmin.servers(policy).stream().map(name -> "the Redis server " + name),
+            S3Admin.buckets(policy).stream().map(name -> "the bucket " + name))
+        .map(store -> store + " may have keys of hers, which are not counted")
         .toList();
   }
 
   /** Deletes the items of all who are erased. One server that fails keeps no other from that. */
   public void erase(Policy policy, MembersRows.Found found) {
-    for (Server server : servers()) {
+    for (Server server : servers(policy)) {
       int before = found.problems().size();
       Map<String, Sweep.Tally> tallies = Map.of();
       try {
@@ -104,7 +134,7 @@ public final class KeyedStores {
    */
   public List<Examination> examine(Policy policy, boolean all) {
     List<Examination> found = new ArrayList<>();
-    for (Server server : servers()) {
+    for (Server server : servers(policy)) {
       try {
         found.add(server.examine(policy));
       } catch (RuntimeException e) {

@@ -4,11 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.pmesh.stock.RedisServer;
+import dev.pmesh.stock.SeaweedServer;
 import dev.pmesh.stores.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 class KeyedErasureTest extends OnALocalCluster {
   private static final String POLICY =
@@ -19,8 +28,9 @@ class KeyedErasureTest extends OnALocalCluster {
       destinations:
         app: {kind: service, purposes: [product]}
         "table:redis.cache/bio": {kind: table, carrier: true}
+        "table:s3/photos": {kind: table, carrier: true}
       consent: {ads: opt_out}
-      subjects: {"table:redis.cache/bio": key}
+      subjects: {"table:s3/photos": key, "table:redis.cache/bio": key}
       """;
 
   @Test
@@ -47,8 +57,38 @@ class KeyedErasureTest extends OnALocalCluster {
 
       plain.del("other:1");
       plain.set("bio:1", "restored");
-      assertThat(pmesh(0, "consent", "erase", "--again", redis)).contains(", complete at");
+      assertThat(pmesh(1, "consent", "erase", "--again", redis)).contains(", complete at");
       assertThat(plain.keys("*")).containsExactly("bio:2");
+      eraseFromABucket(folder.resolve("s3"), redis);
+    }
+  }
+
+  private void eraseFromABucket(Path folder, String redis) throws IOException {
+    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    System.setProperty("aws.disableEc2Metadata", "true");
+    System.setProperty("aws.accessKeyId", SeaweedServer.ACCESS_KEY);
+    System.setProperty("aws.secretAccessKey", SeaweedServer.SECRET_KEY);
+    try (SeaweedServer server = new SeaweedServer(Files.createDirectories(folder));
+        S3Client plain =
+            S3Client.builder()
+                .endpointOverride(server.endpoint())
+                .forcePathStyle(true)
+                .region(Region.US_EAST_1)
+                .credentialsProvider(SystemPropertyCredentialsProvider.create())
+                .build()) {
+      String s3 = "--s3=" + server.endpoint();
+      assertThat(pmesh(1, "consent", "erase", "1", redis)).contains("photos was not looked at");
+      assertThat(pmesh(1, "consent", "erase", "1", redis, s3))
+          .contains("The bucket photos at", "incomplete");
+      plain.createBucket(it -> it.bucket("photos"));
+      for (String key : List.of("1/a.jpg", "2/a.jpg")) {
+        plain.putObject(it -> it.bucket("photos").key(key), RequestBody.fromString("x"));
+      }
+      assertThat(pmesh(0, "consent", "erase", "1", redis, s3)).contains("1 in table:s3/photos");
+      assertThat(plain.listObjectsV2(it -> it.bucket("photos")).contents())
+          .extracting(S3Object::key)
+          .containsExactly("2/a.jpg");
+      assertThat(pmesh(1, "doctor", s3)).contains("presigned URLs", "no sound label");
     }
   }
 }
