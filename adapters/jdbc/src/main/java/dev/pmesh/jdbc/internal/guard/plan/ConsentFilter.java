@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Screen;
@@ -15,6 +16,7 @@ import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Scan;
+import java.lang.ref.WeakReference;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,9 +80,31 @@ public final class ConsentFilter {
 
   /** Tells whose rows a statement's readers, and the tables that it writes, are to get. */
   public static Screen screen(Policy policy, List<Target> readers) {
-    Screen ofAll = policy.consent().screen(readers.stream().map(r -> r.under(policy)).toList());
-    // While nobody would be left out, an observer has nothing to record.
-    return ofAll.admitsAll() ? ofAll : enforced(policy, readers);
+    return Screens.of(policy, readers).fitting();
+  }
+
+  /** Those of some readers under one version of the policy: for all, and for the enforced ones. */
+  record Screens(Consent consent, List<Target> readers, Screen ofAll, Screen ofEnforced) {
+    static Screens of(Policy policy, List<Target> readers) {
+      Consent consent = policy.consent();
+      Screen ofAll = consent.screen(readers.stream().map(r -> r.under(policy)).toList());
+      return new Screens(consent, readers, ofAll, enforced(policy, readers));
+    }
+
+    /** Kept with a plan, as finding them took a seventh of the time to send a lookup. */
+    static Screens of(Policy policy, List<Target> readers, Plan plan) {
+      Screens known = plan.screens.get();
+      if (known == null || known.consent != policy.consent() || !known.readers.equals(readers)) {
+        known = of(policy, readers);
+        plan.screens = new WeakReference<>(known);
+      }
+      return known;
+    }
+
+    /** While nobody would be left out, an observer has nothing to record. */
+    Screen fitting() {
+      return ofAll.admitsAll() ? ofAll : ofEnforced;
+    }
   }
 
   /** One who only observes loses no row. */
@@ -94,6 +118,9 @@ public final class ConsentFilter {
    * All members as a batch, which anybody's next choice ends. Null unless each of them consents.
    */
   private static @Nullable Subjects everybody(Screen screen) {
+    if (!screen.admitsAll()) {
+      return null;
+    }
     // First, so that a withdrawal in between ends it.
     Subjects all = screen.isNeeded() ? screen.subjects().asBatch() : null;
     return screen.admitsAll() ? all : null;
@@ -117,7 +144,7 @@ public final class ConsentFilter {
     Attribution pinned = Attribution.pinned(policy, plan, entries);
     Set<Table> listed = plan.footprint().sources(policy).whose().keySet();
     boolean reads = plan.analysis().kind() == Kind.SELECT && !listed.isEmpty();
-    Subjects all = reads ? everybody(screen(policy, mode.readers())) : null;
+    Subjects all = reads ? everybody(Screens.of(policy, mode.readers(), plan).fitting()) : null;
     return all == null ? pinned : pinned.withUnnamed(Maps.toMap(listed, table -> all));
   }
 

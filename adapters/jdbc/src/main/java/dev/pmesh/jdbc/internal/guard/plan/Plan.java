@@ -6,6 +6,7 @@ import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +28,9 @@ public class Plan {
   /** The records of its copies that are not known to be committed. A restore ends all plans. */
   final Supplier<List<CopyRecords.Due>> unrecorded =
       Suppliers.memoize(() -> new CopyOnWriteArrayList<>(CopyRecords.of(this)));
+
+  /** Weak, so that a plan which is out of use keeps no earlier version's choices. */
+  volatile WeakReference<ConsentFilter.Screens> screens = new WeakReference<>(null);
 
   /** A mere hint: how many runs are to go without a {@link Census}, as the last was too large. */
   public int restFromCensus;
