@@ -414,12 +414,12 @@
       <dependency>
         <groupId>redis.clients</groupId>
         <artifactId>jedis</artifactId>
-        <version>7.5.3</version>
+        <version>8.0.2</version>
       </dependency>
       <dependency>
         <groupId>io.lettuce</groupId>
         <artifactId>lettuce-core</artifactId>
-        <version>7.4.1.RELEASE</version>
+        <version>7.8.0.RELEASE</version>
       </dependency>
       <dependency>
         <groupId>software.amazon.awssdk</groupId>

@@ -11,6 +11,7 @@ import org.apache.commons.pool2.impl.GenericObjectPoolConfig;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.ConnectionFactory;
 import redis.clients.jedis.ConnectionPoolConfig;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.DefaultJedisSocketFactory;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
@@ -34,12 +35,14 @@ public final class GuardedJedis {
    * @param server as in the policy's {@code table:redis.SERVER/KEYSPACE}
    */
   public GuardedJedis(
-      Enforcer enforcer, String server, HostAndPort address, JedisClientConfig config) {
+      Enforcer enforcer, String server, HostAndPort address, JedisClientConfig given) {
     Preconditions.checkArgument(
-        config.getRedisProtocol() != RedisProtocol.RESP3,
+        given.getRedisProtocol() != RedisProtocol.RESP3,
         "the guard's script would reorder RESP3's maps: leave the protocol unset, or set RESP2");
     Keyspaces keyspaces = new Keyspaces(enforcer.boundary(), server);
-    this.config = config;
+    // Left to itself, Jedis 8 would ask for RESP3.
+    this.config =
+        DefaultJedisClientConfig.builder().from(given).protocol(RedisProtocol.RESP2).build();
     this.connections =
         new Connection.Builder() {
           @Override

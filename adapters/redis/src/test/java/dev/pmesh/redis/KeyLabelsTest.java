@@ -16,13 +16,19 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.event.command.CommandListener;
+import io.lettuce.core.event.command.CommandSucceededEvent;
+import io.lettuce.core.protocol.CommandType;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -352,6 +358,26 @@ class KeyLabelsTest {
       assertThat(guarded.connect().sync().set("k:1", "quaker")).isEqualTo("OK");
       Throwable thrown = catchThrowable(plain::connect);
       assertThat(FlowException.behind(thrown)).isNotNull();
+    }
+  }
+
+  @Test
+  void aCommandListenerSeesNoUncheckedReply() throws Exception {
+    secret("SET kept:s quaker");
+    BlockingQueue<Object> seen = new LinkedBlockingQueue<>();
+    try (RedisClient client = site.lettuce(mesh.enforcer("ads"));
+        Scope request = mesh.enforcer("ads").enter("entry")) {
+      client.addListener(
+          new CommandListener() {
+            @Override
+            public void commandSucceeded(CommandSucceededEvent event) {
+              if (event.getCommand().getType() == CommandType.GET) {
+                seen.add(event.getCommand().getOutput().get());
+              }
+            }
+          });
+      assertBlocked(() -> client.connect().sync().get("kept:s"));
+      assertThat(seen.poll(1, TimeUnit.MINUTES)).isNotNull().isNotInstanceOf(byte[].class);
     }
   }
 

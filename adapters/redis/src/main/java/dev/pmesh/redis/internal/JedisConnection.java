@@ -1,5 +1,6 @@
 package dev.pmesh.redis.internal;
 
+import com.google.common.base.Throwables;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Agent;
@@ -40,10 +41,17 @@ public final class JedisConnection extends Connection {
 
   @Override
   protected void initializeFromClientConfig(JedisClientConfig config) {
-    super.initializeFromClientConfig(config);
+    try {
+      super.initializeFromClientConfig(config);
+    } catch (JedisException e) {
+      String error = String.valueOf(Throwables.getRootCause(e).getMessage());
+      throw error.startsWith("ERR unknown command")
+          ? new IllegalStateException(ServerCheck.ofHello(new Reply.Failure(error)))
+          : e;
+    }
     Call check = Dispatcher.verification();
     dispatcher.add(check);
-    // An error of the server's may be for want of a password, which can still be given.
+    // After any other failure, the first command with data is checked again.
     if (await(check) instanceof IllegalStateException unfit) {
       disconnect();
       throw unfit;

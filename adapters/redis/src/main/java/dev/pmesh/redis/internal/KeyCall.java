@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ final class KeyCall extends Call {
   private static final int MOST_ARGUMENTS = 7_900;
 
   private static final byte[] GET = Reply.of("GET");
+
+  private static final Set<String> CONDITIONS = Set.of("NX", "XX", "GET", "KEEPTTL");
 
   private final String name;
   private final byte[][] given;
@@ -74,6 +77,10 @@ final class KeyCall extends Call {
         for (int at = 3; at < given.length; at++) {
           String option = Session.word(given[at]);
           boolean expires = option.startsWith("EX") || option.startsWith("PX");
+          if (!expires && !CONDITIONS.contains(option)) {
+            // A later server's IFEQ would compare the value with its seal.
+            throw new Malformed("ERR syntax error");
+          }
           mayRemove |= expires || option.equals("KEEPTTL");
           givesString |= option.equals("GET");
           way = expires ? way : Way.SWAP;

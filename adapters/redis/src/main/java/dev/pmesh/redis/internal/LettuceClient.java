@@ -60,7 +60,7 @@ public final class LettuceClient extends RedisClient {
 
   private static <K, V> StatefulRedisConnection<K, V> verified(StatefulRedisConnection<K, V> made) {
     var writer = (LettuceWriter) ((StatefulRedisConnectionImpl<K, V>) made).getChannelWriter();
-    // An error of the server's may be for want of a password, which can still be given.
+    // After any other failure, the first command with data is checked again.
     if (writer.verify().join() instanceof IllegalStateException unfit) {
       made.close();
       throw unfit;

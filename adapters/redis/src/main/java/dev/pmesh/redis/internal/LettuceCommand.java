@@ -62,7 +62,7 @@ final class LettuceCommand extends Command<byte[], byte[], Object>
   @Override
   public void complete() {
     super.complete();
-    answer(getOutput().get());
+    answer(((Tree) getOutput()).take());
   }
 
   @Override
@@ -160,6 +160,13 @@ final class LettuceCommand extends Command<byte[], byte[], Object>
     Tree() {
       // Lettuce's decoder passes over the status QUEUED.
       super(ByteArrayCodec.INSTANCE, Reply.Nil.STRING);
+    }
+
+    /** The client's listeners get the command next, and must not see what nobody has checked. */
+    Object take() {
+      Object reply = output;
+      output = Reply.Nil.STRING;
+      return reply;
     }
 
     private void add(Object item) {

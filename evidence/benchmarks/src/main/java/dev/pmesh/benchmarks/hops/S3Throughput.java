@@ -55,8 +55,13 @@ public final class S3Throughput {
 
     void run(boolean blocks) {
       ThreadLocalRandom random = ThreadLocalRandom.current();
-      String key = String.valueOf((int) (KEYS * Math.pow(random.nextDouble(), 3)));
-      if (random.nextInt(5) > 0) {
+      boolean reads = random.nextInt(5) > 0;
+      // SeaweedFS makes two writers of one key sleep, which would hide all else.
+      String key =
+          reads
+              ? String.valueOf((int) (KEYS * Math.pow(random.nextDouble(), 3)))
+              : Thread.currentThread().getName();
+      if (reads) {
         var found =
             blocks
                 ? blocking.getObjectAsBytes(it -> it.bucket(bucket).key(key))

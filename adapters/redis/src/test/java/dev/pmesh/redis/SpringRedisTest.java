@@ -1,0 +1,149 @@
+package dev.pmesh.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import dev.pmesh.redis.spring.GuardedRedisConnectionFactory;
+import dev.pmesh.stock.RedisServer;
+import dev.pmesh.testkit.TestMesh;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.cache.Cache;
+import org.springframework.data.redis.cache.RedisCacheManager;
+import org.springframework.data.redis.connection.RedisStandaloneConfiguration;
+import org.springframework.data.redis.connection.lettuce.LettuceClientConfiguration;
+import org.springframework.data.redis.core.RedisCallback;
+import org.springframework.data.redis.core.StringRedisTemplate;
+
+class SpringRedisTest {
+  private static final String POLICY =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+      destinations:
+        app: {kind: service, carrier: true}
+        ads: {kind: service, purposes: [ads]}
+        "table:redis.cache/k": {kind: table, carrier: true}
+        "table:redis.cache/bios": {kind: table, carrier: true}
+      sources:
+        entry: []
+        edit: [religion]
+      """;
+
+  private static Site site;
+  private static TestMesh mesh;
+  private static GuardedRedisConnectionFactory app;
+  private static GuardedRedisConnectionFactory ads;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    site = new Site(folder, "--requirepass", "secret");
+    mesh = TestMesh.start(POLICY);
+    app = factory("app");
+    ads = factory("ads");
+  }
+
+  private static GuardedRedisConnectionFactory factory(String service) {
+    var address = new RedisStandaloneConfiguration(RedisServer.HOST, site.server.port());
+    address.setPassword("secret");
+    var factory =
+        new GuardedRedisConnectionFactory(
+            mesh.enforcer(service),
+            "cache",
+            address,
+            LettuceClientConfiguration.defaultConfiguration());
+    factory.afterPropertiesSet();
+    factory.start();
+    return factory;
+  }
+
+  @AfterAll
+  static void stop() {
+    app.destroy();
+    ads.destroy();
+    mesh.close();
+    site.close();
+  }
+
+  @Test
+  void aTemplateKeepsEachKeysLabel() {
+    StringRedisTemplate own = new StringRedisTemplate(app);
+    StringRedisTemplate advertisers = new StringRedisTemplate(ads);
+    try (Scope request = mesh.enforcer("app").enter("entry")) {
+      own.opsForHash().putAll("k:banner", Map.of("text", "sale"));
+    }
+    try (Scope request = mesh.enforcer("app").enter("edit")) {
+      own.opsForValue().set("k:faith", "quaker", Duration.ofHours(1));
+    }
+    try (Scope request = mesh.enforcer("app").enter("entry")) {
+      RedisCallback<Object> two =
+          connection -> {
+            byte[] key = "k:banner".getBytes(UTF_8);
+            connection.hashCommands().hIncrBy(key, "views".getBytes(UTF_8), 1);
+            connection.hashCommands().hGet(key, "text".getBytes(UTF_8));
+            return null;
+          };
+      assertThat(own.executePipelined(two)).isEqualTo(List.of(1L, "sale"));
+      assertThat(Zone.current().label()).isEqualTo(Label.PUBLIC);
+      assertThat(own.opsForValue().get("k:faith")).isEqualTo("quaker");
+      assertThat(Zone.current().label()).isEqualTo(mesh.label("religion"));
+    }
+    try (Scope request = mesh.enforcer("ads").enter("entry")) {
+      assertThat(advertisers.opsForHash().get("k:banner", "text")).isEqualTo("sale");
+      assertBlocked(() -> advertisers.opsForValue().get("k:faith"));
+    }
+  }
+
+  @Test
+  void aCacheKeepsEachEntrysLabel() {
+    Cache own = cache(app);
+    try (Scope request = mesh.enforcer("app").enter("entry")) {
+      own.put(2, "likes hills");
+    }
+    try (Scope request = mesh.enforcer("app").enter("edit")) {
+      own.put(1, "a quaker");
+      // By default Spring does not wait for its writes.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInSameThread()
+          .until(() -> own.get(1) != null && own.get(2) != null);
+    }
+    try (Scope request = mesh.enforcer("app").enter("entry")) {
+      assertThat(own.get(2, String.class)).isEqualTo("likes hills");
+      assertThat(Zone.current().label()).isEqualTo(Label.PUBLIC);
+    }
+    Cache advertisers = cache(ads);
+    try (Scope request = mesh.enforcer("ads").enter("entry")) {
+      assertThat(advertisers.get(2, String.class)).isEqualTo("likes hills");
+      assertBlocked(() -> advertisers.get(1));
+    }
+    try (Scope request = mesh.enforcer("app").enter("entry")) {
+      own.clear();
+      await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> own.get(1) == null);
+    }
+  }
+
+  private static Cache cache(GuardedRedisConnectionFactory factory) {
+    return RedisCacheManager.create(factory).getCache("bios");
+  }
+
+  private static void assertBlocked(Runnable attempt) {
+    Throwable thrown = catchThrowable(attempt::run);
+    assertThat(thrown).isNotNull();
+    assertThat(FlowException.behind(thrown)).isInstanceOf(BlockedException.class);
+  }
+}
