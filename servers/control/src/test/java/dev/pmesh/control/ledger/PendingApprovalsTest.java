@@ -7,7 +7,9 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RootState;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,16 @@ class PendingApprovalsTest {
     assertThat(ledger.approvers("d", "", 0)).isEmpty();
     assertThat(ledger.approvers("other", "g", WEEK - 1)).containsExactly("privacy");
     assertThat(ledger.approvers("other", "g", WEEK)).isEmpty();
+  }
+
+  @Test
+  void aStoredApprovalOfFormat2IsRead() throws IOException {
+    byte[] sample =
+        HexFormat.of().parseHex("521b1a0367656f2a0167320f63617465676f726965732f636974793801");
+    ledger = new Ledger(RootState.parseFrom(sample).toBuilder().setFormat(Ledger.FORMAT).build());
+
+    assertThat(ledger.approvers("other", "g", WEEK)).containsExactly("geo");
+    assertThat(ledger.save().getApprovals(0).getRulesList()).containsExactly("categories/city");
   }
 
   @Test
