@@ -8,7 +8,6 @@ import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Write;
 import java.sql.SQLException;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,16 +84,22 @@ public record Attribution(
    * takes no member's value along into the rows that its reader goes on to write.
    */
   static Subjects unnamed(Plan plan, Scan scan) {
-    Set<Clause> uses = EnumSet.noneOf(Clause.class);
-    scan.uses().values().forEach(uses::addAll);
     boolean counts =
         scan.target()
             ? onlyInserts(plan) || scan.place() != Scan.Place.RETURNED
             : plan.analysis().kind() == Kind.SELECT
                 && (scan.place() == Scan.Place.COUNTED
-                    || (plan.analysis().scans().size() == 1
-                        && EnumSet.of(Clause.WHERE).containsAll(uses)));
+                    || (plan.analysis().scans().size() == 1 && onlyFilters(scan)));
     return counts ? Subjects.UNKNOWN : Subjects.MIXED;
+  }
+
+  private static boolean onlyFilters(Scan scan) {
+    for (Set<Clause> uses : scan.uses().values()) {
+      if (uses.size() > (uses.contains(Clause.WHERE) ? 1 : 0)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean onlyInserts(Plan plan) {

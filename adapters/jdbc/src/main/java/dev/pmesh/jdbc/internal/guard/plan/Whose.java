@@ -73,9 +73,14 @@ public record Whose(String column, KeyType type) {
   }
 
   public static Subjects subjects(Policy policy, @Nullable List<Long> members, Subjects otherwise) {
-    return members == null
-        ? otherwise
-        : members.stream().map(policy.consent()::of).reduce(Subjects.NOBODY, Subjects::join);
+    if (members == null) {
+      return otherwise;
+    }
+    Subjects all = Subjects.NOBODY;
+    for (long member : members) {
+      all = all.join(policy.consent().of(member));
+    }
+    return all;
   }
 
   /** An expression for the {@linkplain Members key} of a scan's row, or else null. */
@@ -106,15 +111,22 @@ public record Whose(String column, KeyType type) {
   /** The only members whose rows matter to a scan, or null if they could be any. */
   public @Nullable List<Long> pinned(Scan scan, Parameters parameters) {
     KeyRange limit = scan.limits().get(column);
-    return limit != null && limit.parameters().stream().allMatch(parameters::fits)
-        ? listed(limit, parameters)
-        : null;
+    return limit != null && allFit(limit, parameters) ? listed(limit, parameters) : null;
+  }
+
+  private static boolean allFit(KeyRange limit, Parameters parameters) {
+    for (KeyRange.Parameter each : limit.parameters()) {
+      if (!parameters.fits(each)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The same for an array of numbers or UUIDs, and for a span of up to so many numbers. */
   long @Nullable [] spanned(Scan scan, Parameters parameters, long most) {
     KeyRange limit = scan.limits().get(column);
-    if (limit == null || !limit.parameters().stream().allMatch(parameters::fits)) {
+    if (limit == null || !allFit(limit, parameters)) {
       return null;
     }
     KeyRange.Values values = limit.bounds().get(0).values();
