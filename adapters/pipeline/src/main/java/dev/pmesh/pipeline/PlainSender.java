@@ -3,6 +3,7 @@ package dev.pmesh.pipeline;
 import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.jdbc.internal.guard.Deadline;
+import dev.pmesh.jdbc.internal.guard.PipedRun;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -46,7 +47,7 @@ record PlainSender(Primary primary, Hedging hedging, Pool pool) implements Sende
             text.typedFor(values, toDescribe),
             List.of(Values.toDriver(values)),
             writes,
-            text.isAppend() ? Double.POSITIVE_INFINITY : null,
+            text.isAppend() ? PipedRun.Limit.NONE : null,
             statement.deadline(),
             rows -> {
               text.noteAnswer();

@@ -30,7 +30,7 @@ record Request(
     String text,
     List<Tuple> values,
     boolean writes,
-    @Nullable Double commitsBy,
+    PipedRun.@Nullable Limit commitsBy,
     long deadline,
     Consumer<RowSet<io.vertx.sqlclient.Row>> onAnswer,
     Consumer<SQLException> onFailure) {
@@ -111,10 +111,11 @@ record Request(
    */
   static Request together(List<Request> appends, BiConsumer<List<Request>, SQLException> again) {
     List<Request> all = new ArrayList<>(appends);
-    all.sort(Comparator.comparingDouble(one -> -requireNonNull(one.commitsBy)));
+    all.sort(Comparator.comparingDouble(one -> -requireNonNull(one.commitsBy).wall()));
+    Request last = all.get(all.size() - 1);
     return new Request(
         all.get(0).text,
-        all.stream().map(one -> one.values.get(0)).toList(),
+        all.stream().map(one -> one.valuesBefore(last)).toList(),
         true,
         null,
         appends.get(0).deadline,
@@ -132,6 +133,20 @@ record Request(
             again.accept(all.stream().map(Request::alone).toList(), failure);
           }
         });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two writes may be alike.
+  private Tuple valuesBefore(Request last) {
+    Tuple own = values.get(0);
+    if (this == last) {
+      return own;
+    }
+    Tuple sent = Tuple.tuple();
+    for (int i = 0; i < own.size(); i++) {
+      sent.addValue(
+          requireNonNull(commitsBy).before(requireNonNull(last.commitsBy), i, own.getValue(i)));
+    }
+    return sent;
   }
 
   boolean isLate(long now) {

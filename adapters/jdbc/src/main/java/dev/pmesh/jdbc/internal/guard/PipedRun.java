@@ -16,6 +16,7 @@ import dev.pmesh.jdbc.internal.guard.plan.RowLabels;
 import dev.pmesh.jdbc.internal.guard.plan.Step.Phase;
 import dev.pmesh.jdbc.internal.guard.plan.Steps;
 import dev.pmesh.jdbc.internal.guard.plan.Steps.Way;
+import dev.pmesh.jdbc.internal.guard.plan.WriteSql;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.sql.Sql;
@@ -123,11 +124,32 @@ public final class PipedRun {
   }
 
   /**
-   * The deadline of a write that inserts or upserts one row or fails, and so always checks that.
-   * Else null. Of those that share a commit, the earliest must run last.
+   * A write's deadline by the server's two clocks. Of those that share a commit, the earliest must
+   * run last.
+   *
+   * @param parameters those of its SQL, among which the uptime is {@link WriteSql#UPTIME}
    */
-  public @Nullable Double appendsBy() {
-    return commit != null && run.write().appends() ? commit.deadline() : null;
+  public record Limit(double wall, double uptime, List<Integer> parameters) {
+    public static final Limit NONE =
+        new Limit(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, List.of());
+
+    /** What to send for a parameter, if another write follows in the same transaction. */
+    public @Nullable Object before(Limit last, int position, @Nullable Object value) {
+      // To read the uptime is a fifth of a write's work, and the last one's check covers this
+      // one's.
+      return (last.uptime <= uptime
+              && position < parameters.size()
+              && parameters.get(position) == WriteSql.UPTIME)
+          ? (Object) Double.POSITIVE_INFINITY
+          : value;
+    }
+  }
+
+  /** Null unless it inserts or upserts one row or fails, and so always checks its deadline. */
+  public @Nullable Limit appendsBy() {
+    return commit != null && run.write().appends()
+        ? new Limit(commit.deadline(), (Double) own[-WriteSql.UPTIME - 1], sql.parameters())
+        : null;
   }
 
   /** If it has a lease, the sender must see that this has not run out. */

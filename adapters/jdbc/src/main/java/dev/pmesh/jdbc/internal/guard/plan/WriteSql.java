@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteSql {
   public static final Sql LABEL = Sql.of("?::text", -1);
 
+  /** The parameter with the deadline as an uptime, which is not checked if it is infinite. */
+  public static final int UPTIME = -5;
+
   /** The longest label that a pipelined result has room for. */
   public static final int PIPELINED_LABEL_LENGTH = 62;
 
@@ -50,7 +53,7 @@ public final class WriteSql {
           "), last AS (DELETE FROM pmesh.tombstones WHERE false) SELECT * FROM w"
               + " WHERE set_config('pmesh.deadline', ARRAY[?::float8, ?::float8]::text, true) IS NOT NULL",
           -4,
-          -5);
+          UPTIME);
 
   private static final int COUNT = -6;
   private static final int MOST_FORMS = 32;
@@ -202,7 +205,7 @@ public final class WriteSql {
   /** The last checks of a write that commits by itself, as an expression that gives the label. */
   private static Sql settled(Sql label) {
     return Sql.concat(
-        "pmesh.settled(", label, Sql.of(", ?::text, ?::float8, ?::float8)", -3, -4, -5));
+        "pmesh.settled(", label, Sql.of(", ?::text, ?::float8, ?::float8)", -3, -4, UPTIME));
   }
 
   private Sql statement(Form form, Sql label) {
