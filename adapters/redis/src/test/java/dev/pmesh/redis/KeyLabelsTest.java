@@ -312,7 +312,9 @@ class KeyLabelsTest {
       assertThat(plain.pexpireTime("open:2\0pmesh")).isEqualTo(plain.pexpireTime("open:2"));
       plain.del("open:2\0pmesh"); // As an eviction would.
     }
+    assertBlocked(() -> open("SMEMBERS open:2"));
     assertBlocked(() -> open("SADD open:2 b"));
+    assertThatThrownBy(() -> open("HGET open:4")).hasMessageContaining("wrong number of arguments");
   }
 
   /** One connection serves requests of three labels at once, and each has a key of its own. */

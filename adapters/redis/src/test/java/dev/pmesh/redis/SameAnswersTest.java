@@ -184,6 +184,7 @@ class SameAnswersTest {
             redis -> redis.expire("k:h", 9000),
             redis -> redis.incr("k:h"),
             redis -> redis.scan(ScanArgs.Builder.matches("k:h*").limit(1000)).getKeys(),
+            redis -> redis.hgetall("k:1"),
             redis -> redis.ping(),
             redis -> {
               redis.watch("k:1");
@@ -198,6 +199,7 @@ class SameAnswersTest {
             redis -> {
               redis.watch("k:1");
               redis.set("k:1", "changed");
+              redis.hgetall("k:h");
               redis.multi();
               redis.set("k:1", "lost");
               return redis.exec().wasDiscarded() + redis.get("k:1");

@@ -1,5 +1,7 @@
 package dev.pmesh.redis.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.adapter.Boundary;
 import dev.pmesh.redis.internal.Command.Way;
@@ -21,8 +23,6 @@ final class Dispatcher {
   private static final int BATCH = 256;
   private static final int MOST_ATTEMPTS = 100;
   private static final byte[][] HELLO = {Reply.of("HELLO")};
-  private static final byte[][] MULTI = {Reply.of("MULTI")};
-  private static final byte[][] EXEC = {Reply.of("EXEC")};
   private static final byte[][] UNWATCH = {Reply.of("UNWATCH")};
 
   /** A client's way to its server. */
@@ -36,6 +36,7 @@ final class Dispatcher {
   private final Deque<Call> waiting = new ArrayDeque<>();
   private boolean busy;
   private boolean verified;
+  private boolean watching;
 
   Dispatcher(Boundary boundary, Wire wire) {
     this.boundary = boundary;
@@ -49,9 +50,8 @@ final class Dispatcher {
 
   /** Sends it now if it can go by itself, and otherwise at a later {@link #drain}. */
   void add(Call call) {
-    byte[][] direct = call.direct;
-    if (direct != null && verified && !busy && waiting.isEmpty()) {
-      wire.send(direct, call::finish);
+    if (verified && !busy && waiting.isEmpty() && goesAlone(call)) {
+      sendAlone(call);
     } else {
       waiting.add(call);
     }
@@ -60,11 +60,10 @@ final class Dispatcher {
   void drain() {
     while (!busy && !waiting.isEmpty()) {
       Call next = waiting.getFirst();
-      byte[][] direct = next.direct;
-      if (!verified && (next.zone != null || direct == null)) {
+      if (!verified && (next.zone != null || next.direct == null)) {
         verify();
-      } else if (direct != null) {
-        wire.send(direct, waiting.removeFirst()::finish);
+      } else if (goesAlone(next)) {
+        sendAlone(waiting.removeFirst());
       } else if (next instanceof KeyCall) {
         sendBatch();
       } else if (waiting.removeFirst() instanceof Transaction whole) {
@@ -73,6 +72,24 @@ final class Dispatcher {
         next.finish(Reply.of("OK"));
       }
     }
+  }
+
+  private boolean goesAlone(Call call) {
+    return call.direct != null
+        || (!watching && call instanceof KeyCall read && read.collection != null);
+  }
+
+  private void sendAlone(Call call) {
+    if (call instanceof KeyCall read && read.collection != null) {
+      CollectionRead.send(wire, read, read.collection);
+      return;
+    }
+    byte[][] command = requireNonNull(call.direct);
+    if (!(call instanceof KeyCall)) {
+      String name = Session.word(command[0]);
+      watching = name.equals("WATCH") || (watching && !name.equals("UNWATCH"));
+    }
+    wire.send(command, call::finish);
   }
 
   /** Nothing else is sent until the reply has been handled. */
@@ -196,6 +213,7 @@ final class Dispatcher {
       attempt(whole, 1);
       return;
     }
+    watching = false;
     // EXEC ends the watch, so there is only one attempt, and it needs the keys' states.
     script(
         Script.LOOK,
@@ -225,10 +243,10 @@ final class Dispatcher {
   }
 
   private void attemptWatched(Transaction whole) {
-    wire.send(MULTI, ignored -> {});
+    wire.send(CollectionRead.MULTI, ignored -> {});
     wire.send(Script.withText(Script.command(Script.ATOMIC, whole.calls)), ignored -> {});
     exchange(
-        EXEC,
+        CollectionRead.EXEC,
         executed -> {
           Object reply = executed instanceof List<?> one ? one.get(0) : executed;
           if (hasRun(whole, reply)) {

@@ -42,7 +42,10 @@ final class KeyCall extends Call {
   /** Has the zone's label as it was when the command was given, if the command changes keys. */
   private @Nullable Zone origin;
 
-  /** Whether the script ran it, so that its keys have states. */
+  /** The type of the one collection that it reads, if that is all that it does. */
+  final CollectionRead.@Nullable Type collection;
+
+  /** Whether its keys have the states in which it ran. */
   boolean scripted;
 
   private Label written = Label.PUBLIC;
@@ -64,6 +67,10 @@ final class KeyCall extends Call {
     this.way = command.way();
     this.mayRemove = command.mayRemove();
     this.givesString = name.equals("GETSET") || name.equals("GETDEL") || name.equals("GETEX");
+    this.collection =
+        way == Way.READ && command.keys() == Command.Keys.FIRST
+            ? CollectionRead.Type.of(name)
+            : null;
     readOptions(keyspaces);
     findKeys(keyspaces, zone, command.keys());
     if (given.length > MOST_ARGUMENTS && !isPlain() && way != Way.DELETE) {

@@ -2,6 +2,7 @@ package dev.pmesh.redis.internal;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -17,6 +18,7 @@ public final class Stored {
   private static final byte MAGIC = (byte) 0xF5;
   private static final byte FORMAT = 1;
   private static final int HEAD = 12;
+  private static final int NOTE_HEAD = 6;
   private static final byte[] NOTE = "\0pmesh".getBytes(US_ASCII);
 
   private Stored() {}
@@ -77,6 +79,28 @@ public final class Stored {
   public static boolean isNote(byte[] key) {
     return key.length >= NOTE.length
         && Arrays.equals(key, key.length - NOTE.length, key.length, NOTE, 0, NOTE.length);
+  }
+
+  static byte[] noteOf(byte[] key) {
+    return Bytes.concat(key, NOTE);
+  }
+
+  /** A collection's state as the script would give it, from the reply to a GET of its note. */
+  static byte[] stateOf(Object note, char type, long size) {
+    if (size == 0) {
+      return Key.NOTHING;
+    }
+    if (!(note instanceof byte[] bytes)) {
+      return new byte[] {UNLABELLED};
+    }
+    byte[] head =
+        ByteBuffer.allocate(NOTE_HEAD).put(FORMAT).put((byte) type).putInt((int) size).array();
+    if (bytes.length < NOTE_HEAD || !Arrays.equals(bytes, 0, NOTE_HEAD, head, 0, NOTE_HEAD)) {
+      return new byte[] {'!'};
+    }
+    byte[] state = Arrays.copyOfRange(bytes, NOTE_HEAD - 1, bytes.length);
+    state[0] = '=';
+    return state;
   }
 
   /** The key that a note belongs to. */
