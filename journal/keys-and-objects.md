@@ -31,7 +31,7 @@ The first version read collections in the script too, and kept 0.51 of plain wit
 A command that is sent back must not be overtaken, so nothing follows a script until it has answered. What gathers meanwhile shares the next script.
 With Lettuce that is done on the event loop. A lock around the endpoint could deadlock with its own, and a writer on the loop would overtake the tasks that other threads have queued. As a side effect, many asynchronous commands share one flush, and small ones run three times as fast as plain.
 
-**A wrong first try.** A counter that is made of nothing tells that its key was absent, which a remover may have caused. At first every read of a counter or collection took the keyspace's label of removals. The store's contract showed the cost before any test ran: after one faith's delete, or a restore of the roots, ads could read no hash at all.
+**A wrong first try.** A counter that is made of nothing tells that its key was absent, which a remover may have caused. At first every read of a counter or collection took the keyspace's label of removals. To read the store's contract showed the cost: after one faith's delete, or a restore of the roots, ads could read no hash at all.
 Now the maker takes that label, once. `Store.coversAbsence` spares it the second round trip when there is nothing to take.
 
 ## Which store a key is in

@@ -319,6 +319,7 @@ class KeyLabelsTest {
 
   /** One connection serves requests of three labels at once, and each has a key of its own. */
   @Test
+  @SuppressWarnings("deprecation") // Most programs still get the reactive interface so.
   void requestsThatShareAConnectionKeepTheirLabelsAndLoseNoUpdate() throws Exception {
     List<Label> labels = List.of(Label.PUBLIC, mesh.label("religion"), mesh.label("city"));
     try (RedisClient client = site.lettuce(mesh.enforcer("app"))) {
@@ -381,6 +382,25 @@ class KeyLabelsTest {
       assertBlocked(() -> client.connect().sync().get("kept:s"));
       assertThat(seen.poll(1, TimeUnit.MINUTES)).isNotNull().isNotInstanceOf(byte[].class);
     }
+  }
+
+  @Test
+  void manyMembersPushToOneListAtOnce() {
+    var app = mesh.enforcer("app");
+    try (var redis = site.jedis(app).client()) {
+      IntStream.range(1000, 1400)
+          .parallel()
+          .forEach(
+              member -> {
+                Label hers = mesh.label("city").about(app.consent().of(member).subjects());
+                try (Scope request = app.enter("entry", hers)) {
+                  redis.rpush("k:all", "" + member);
+                }
+              });
+    }
+    assertThat(open("LLEN k:all")).isEqualTo(400L);
+    mesh.withdraw(1000, "ads");
+    assertBlocked(() -> ads("LRANGE k:all 0 -1"));
   }
 
   @Test

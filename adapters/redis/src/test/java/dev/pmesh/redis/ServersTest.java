@@ -2,6 +2,7 @@ package dev.pmesh.redis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
@@ -9,7 +10,16 @@ import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.stores.Ports;
 import dev.pmesh.testkit.TestMesh;
 import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,6 +109,54 @@ class ServersTest {
           Jedis jedis = pool.getResource()) {
         assertThat(jedis.incr("k:n")).isEqualTo(3);
       }
+    }
+  }
+
+  @Test
+  void noThreadGetsAnothersReplyOrWaitsForEverThroughCrashes() throws Exception {
+    ExecutorService threads = Executors.newFixedThreadPool(4);
+    AtomicBoolean crashing = new AtomicBoolean(true);
+    try (Site site = new Site(folder);
+        RedisClient lettuce = site.lettuce(app)) {
+      var redis = lettuce.connect().sync();
+      List<Future<?>> all = new ArrayList<>();
+      for (String own : List.of("a", "b", "c", "d")) {
+        Runnable round =
+            () -> {
+              try (Scope request = app.enter("entry")) {
+                redis.hset("k:h" + own, "f", own);
+                redis.set("k:s" + own, own);
+                // A crash loses all keys.
+                assertThat(redis.hget("k:h" + own, "f")).isIn(own, null);
+                assertThat(redis.get("k:s" + own)).isIn(own, null);
+              }
+            };
+        all.add(
+            threads.submit(
+                () -> {
+                  while (crashing.get()) {
+                    try {
+                      round.run();
+                    } catch (RedisException lost) {
+                      // A command that is under way may fail.
+                    }
+                  }
+                  round.run();
+                }));
+      }
+      for (int crash = 0; crash < 4; crash++) {
+        site.server.crash();
+        try (Jedis plain = site.plain()) {
+          await().atMost(Duration.ofMinutes(1)).until(() -> plain.dbSize() == 12);
+        }
+      }
+      crashing.set(false);
+      for (Future<?> each : all) {
+        each.get(2, TimeUnit.MINUTES);
+      }
+    } finally {
+      crashing.set(false);
+      threads.shutdown();
     }
   }
 
