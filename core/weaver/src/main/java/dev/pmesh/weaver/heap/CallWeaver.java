@@ -62,6 +62,16 @@ final class CallWeaver {
           entry("java/lang/StringBuilder", "ofAText"),
           entry("java/nio/ByteBuffer", "ofABuffer"));
 
+  /** The hooks of the methods to which {@link JdkWeaver} gives a barrier at their end. */
+  private static final Map<String, String> SHORTER =
+      Map.of(
+          "ofAList.size", "beforeCounting",
+          "ofAList.get", "beforeLookingUp",
+          "ofAMap.get", "beforeLookingUp",
+          "ofAMap.getOrDefault", "beforeLookingUp",
+          "ofAMap.containsKey", "beforeLookingUp",
+          "ofASet.contains", "beforeLookingUp");
+
   private final Body body;
   private final Body.Step step;
   private final Site.Position position;
@@ -386,6 +396,8 @@ final class CallWeaver {
     // A text or a buffer gives itself.
     boolean tells =
         reads || (site.isUsed() && !result.getInternalName().matches(".*(Builder|Buffer)"));
+    String shorter = HeapBarriers.IN_CONTAINERS ? SHORTER.get(family + "." + call.name) : null;
+    String usual = reads ? "beforeReading" : tells ? "beforeExchanging" : "beforeStoring";
     body.after(
         step,
         Code.of(
@@ -393,7 +405,7 @@ final class CallWeaver {
             Code.load(effect),
             Code.load(receiver),
             reference(0),
-            Code.hook(tells ? "afterReading" : "afterStoring")));
+            Code.hook(shorter != null ? "afterLookingUp" : tells ? "afterReading" : "afterStoring")));
     return Code.of(
         Code.op(DUP),
         Code.op(DUP),
@@ -403,7 +415,7 @@ final class CallWeaver {
         reference(0),
         reference(types.length - 1),
         Code.site(site),
-        Code.hook(reads ? "beforeReading" : tells ? "beforeExchanging" : "beforeStoring"),
+        Code.hook(shorter != null ? shorter : usual),
         Code.store(effect));
   }
 

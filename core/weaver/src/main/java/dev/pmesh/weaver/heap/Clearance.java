@@ -27,11 +27,11 @@ interface Clearance {
    */
   int numberOver(int old);
 
-  /** Lets the fast paths pass a whole label's number, if it {@linkplain #hasRead was read}. */
-  void admit(int number);
-
-  /** The same for the marks of a legend, one of which has this hash code. */
-  void admit(Legend legend, int hash);
+  /**
+   * Lets the fast paths pass the marks or summaries that are like this one, if their label
+   * {@linkplain #hasRead was read}.
+   */
+  void admit(long mark, Legend legend);
 
   /**
    * A number that the fast paths pass on this thread alone, or zero. It is for the array of a cell

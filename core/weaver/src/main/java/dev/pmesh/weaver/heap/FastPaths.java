@@ -44,7 +44,7 @@ public abstract class FastPaths extends Headers {
 
   @Inline
   public static boolean isReadableHeader(long header) {
-    return (header & HASH_AND_LOCK_BITS) == UNLOCKED || hasRead(header);
+    return isBare(header) || hasRead(header);
   }
 
   /**
@@ -53,6 +53,27 @@ public abstract class FastPaths extends Headers {
   @Inline
   public static long headerOf(Object array) {
     return header(array) & ~AGE;
+  }
+
+  // The row of this thread's own marks if it has read their label, for a loop to keep at hand.
+
+  @Inline
+  public static long ownFrom() {
+    return permitAt(threadId()).ownFrom;
+  }
+
+  /** Ask for it second. */
+  @Inline
+  public static long ownTo(long from) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return permit.reader == thread && permit.ownFrom == from ? permit.ownTo : Permit.NO_ROW;
+  }
+
+  @Inline
+  public static boolean isReadableRow(Object array, long ownFrom, long ownTo) {
+    long header = header(array);
+    return isInRow(header, ownFrom, ownTo) || isReadableHeader(header);
   }
 
   @Inline
@@ -65,39 +86,51 @@ public abstract class FastPaths extends Headers {
     long thread = threadId();
     Permit permit = permitAt(thread);
     return (permit.reader == thread
-            && (isInRow(header, permit.ownLeast, permit.ownSpan)
-                || isInRow(header, permit.lastLeast, permit.lastSpan)
-                || isInRow(header, permit.otherLeast, permit.otherSpan)))
+            && (isInRow(header, permit.ownFrom, permit.ownTo)
+                || isInRow(header, permit.lastFrom, permit.lastTo)
+                || isInRow(header, permit.otherFrom, permit.otherTo)))
         || numberIn(header) == BLANK;
   }
 
-  /** As {@link #isWithin}, also for a summary. */
+  /** It takes the least header and the span, each with {@link Permit#BIAS}. */
   @Inline
-  private static boolean isInRow(long header, long least, long span) {
-    return isWithin(header & ~SUMMARY, least, span);
+  private static boolean isInRow(long header, long from, long to) {
+    return header - from < to;
   }
 
   /** As {@link #isReadable}, for what may be a map. */
   @Inline
   protected static boolean isReadableByKey(Object container) {
     long header = header(container);
-    return (header & HASH_AND_LOCK_BITS) == UNLOCKED
+    return isBare(header)
         || (hasRead(header) && !(permitAt(threadId()).hasACrowd && isOthers(header)));
   }
 
-  /** The commonest cases of {@link #isReadableByKey}, in the least code. */
+  /**
+   * The commonest cases of {@link #isReadableByKey}, in the least code. None of them {@link
+   * #mayBeFollowed}.
+   */
   @Inline
   static boolean isOwnOrBlank(Object container) {
     long header = MEMORY.getLong(container, 0);
-    int number = (int) (header >>> NUMBER_AT) & NUMBER_BITS;
-    if ((header & HASH_AND_LOCK_BITS) == UNLOCKED || number == BLANK) {
+    if (isBare(header)) {
       return true;
     }
     long thread = threadId();
     Permit permit = permitAt(thread);
-    return permit.reader == thread
-        && isWithin(header, permit.ownLeast, permit.ownSpan)
-        && !permit.hasACrowd;
+    return (permit.reader == thread && isInRow(header, permit.ownFrom, permit.ownTo))
+        || (NUMBER_BITS != 0 && header >>> SHOWN_AT == BLANK << 1);
+  }
+
+  /** The commonest case of {@link #isWritable} and {@link #isWritableByKey}, in the least code. */
+  @Inline
+  static boolean isPlainlyWritable(Object holder, boolean hasKeys) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    long header = header(holder);
+    return permit.writer == thread
+        && (isInRow(header, permit.writtenFrom, permit.writtenTo)
+            || (permit.blank && (!hasKeys || isBare(header))));
   }
 
   private static boolean isOthers(long header) {
@@ -122,7 +155,7 @@ public abstract class FastPaths extends Headers {
   /** As {@link #isWritable}, also for an array whose cell has this thread's stamp for the site. */
   @Inline
   public static boolean isWritableAt(@Nullable Object array, int site) {
-    return isWritable(array) || wasWritten(array, site);
+    return array == null || isPlainlyWritable(array, false) || isWritable(array) || wasWritten(array, site);
   }
 
   @Inline
@@ -143,7 +176,7 @@ public abstract class FastPaths extends Headers {
     long header = header(container);
     return permit.writer == thread
         && (isWithin(header, permit.stamped, permit.span)
-            || (permit.blank && (header & HASH_AND_LOCK_BITS) == UNLOCKED));
+            || (permit.blank && isBare(header)));
   }
 
   /**
@@ -167,9 +200,8 @@ public abstract class FastPaths extends Headers {
   @Inline
   protected static boolean mayBeFollowed(Object container) {
     long header = MEMORY.getLong(container, 0);
-    return (header & HASH_AND_LOCK_BITS) != UNLOCKED
-        && (((int) (header >>> NUMBER_AT) & NUMBER_BITS) < BLANK
-            || (header & (SHOWN | SUMMARY)) != 0);
+    long top = header >> SHOWN_AT; // A summary makes it less than zero.
+    return !isBare(header) && (NUMBER_BITS == 0 || top < BLANK << 1 || (top & 1) != 0);
   }
 
   /** For any field of a woven object. */

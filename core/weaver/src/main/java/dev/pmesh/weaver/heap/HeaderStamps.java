@@ -59,7 +59,7 @@ final class HeaderStamps {
   private static Legend legendOf(Object holder, long mark, @Nullable HashRange own) {
     int number = numberOf(mark);
     if (LabelNumbers.rank(number) < 0) {
-      return new Legend(number, 0, 0, LabelNumbers.label(number));
+      return new Legend(number, 0, Legend.ALL_CODES, LabelNumbers.label(number));
     }
     return own == null
         ? Legends.find(holder, number, Memory.LINKED.hashOf(mark))
@@ -78,11 +78,7 @@ final class HeaderStamps {
     if (!own.hasRead(legend.label)) {
       Actor.raise(stampOf(legend, range), forWovenCode);
     }
-    if (LabelNumbers.rank(number) < 0) {
-      own.admit(number);
-    } else {
-      own.admit(legend, Memory.LINKED.hashOf(mark));
-    }
+    own.admit(mark, legend);
   }
 
   /** Whether {@link #write} would take it. */
@@ -155,7 +151,7 @@ final class HeaderStamps {
       cell.summarise(array, own);
       long summary = Memory.LINKED.markOrSummary(array);
       if (summary < 0 && !OwnSummaries.isOne(numberOf(summary))) {
-        own.admit(numberOf(summary));
+        own.admit(summary, legendOf(array, summary, null));
       }
     }
   }

@@ -24,8 +24,10 @@ abstract class Headers extends RawObjects {
    */
   static final long SUMMARY = Long.MIN_VALUE;
 
+  static final int SHOWN_AT = NUMBER_AT - 1;
+
   /** A framework has been {@link Shown} the object. */
-  static final long SHOWN = 1L << 42;
+  static final long SHOWN = 1L << SHOWN_AT;
 
   /** See {@link Cell#beganEmpty}. */
   static final long BEGAN_EMPTY = 1L << 7;
@@ -76,6 +78,18 @@ abstract class Headers extends RawObjects {
   @Inline
   protected static long header(Object holder) {
     return MEMORY.getLong(holder, 0);
+  }
+
+  /** Whether it has no hash code and no lock. With the known layout, the mask is a short one. */
+  @Inline
+  protected static boolean isBare(long header) {
+    return (header & (NUMBER_BITS == 0 ? HASH_AND_LOCK_BITS : MARK | LOCK_BITS)) == UNLOCKED;
+  }
+
+  /** An object gets a hash code with its first stamp, and most objects never get one. */
+  @Inline
+  protected static boolean mayBeStamped(Object holder) {
+    return !isBare(header(holder));
   }
 
   /** Less than {@link #BLANK} if the header has none, or has been moved. */

@@ -130,7 +130,7 @@ public final class HeapBarriers implements Weaving {
     Stamps.read(holder, false);
     Births.mayHaveAMark(Object.class);
     HeaderStamps.of(holder, (long) Headers.BLANK << Headers.NUMBER_AT);
-    Memory.LINKED.clearance().admit(new Legend(Headers.BLANK, 0, 0, Label.PUBLIC).number);
+    Memory.LINKED.clearance().admit(0, new Legend(0, 0, 0, Label.PUBLIC));
     Code.site(new Site(new Site.Position("", "", 0), "", ""));
 
     ArrayCasts.weave(

@@ -118,8 +118,16 @@ public abstract class Hooks extends SlowPaths {
     VarHandle.storeStoreFence();
   }
 
+  /** For a shadow that is not {@linkplain #isFieldReadable readable} as a whole. */
+  @Inline
+  public static void readListed(Object holder, int list, Shadow shadow, int name) {
+    if (!isUnlisted(list, shadow, name)) {
+      readShadow(holder, shadow, name);
+    }
+  }
+
   @OutOfLine
-  public static void readShadow(Object holder, Shadow shadow, int name) {
+  private static void readShadow(Object holder, Shadow shadow, int name) {
     slow.onReadShadow(holder, shadow, name);
   }
 
@@ -342,14 +350,14 @@ public abstract class Hooks extends SlowPaths {
 
   @Inline
   public static void writeArray(@Nullable Object array, @Nullable Object value, int site) {
-    if (!isWritable(array)) {
+    if (array != null && !isPlainlyWritable(array, false)) {
       writeArraySlowly(array, value, site);
     }
   }
 
   @OutOfLine
   private static void writeArraySlowly(@Nullable Object array, @Nullable Object value, int site) {
-    if (!on || array == null) {
+    if (!on || array == null || isWritable(array)) {
       return;
     }
     if (wasWritten(array, site)) {
@@ -410,9 +418,25 @@ public abstract class Hooks extends SlowPaths {
   /** The same for a kind that requests make, and that mostly has a mark. */
   @Inline
   public static void readMarkedInJdk(Object container, int kind) {
+    VarHandle.loadLoadFence();
     if (!isOwnOrBlank(container)) {
       readKindSlowly(container, kind);
     }
+  }
+
+  /** As {@link #readMarkedInJdk} and {@link #takeInJdk}, with one test for both. */
+  @Inline
+  public static void getInJdk(@Nullable Object item, Object list, int kind) {
+    VarHandle.loadLoadFence();
+    if (!isOwnOrBlank(list)) {
+      getSlowly(item, list, kind);
+    }
+  }
+
+  @OutOfLine
+  private static void getSlowly(@Nullable Object item, Object list, int kind) {
+    takeInJdk(item, list, kind);
+    readKindSlowly(list, kind);
   }
 
   @OutOfLine
@@ -424,6 +448,7 @@ public abstract class Hooks extends SlowPaths {
 
   @Inline
   public static void readKeyInJdk(Object map, @Nullable Object key, int kind) {
+    VarHandle.loadLoadFence();
     if (!isOwnOrBlank(map)) {
       readKeySlowly(map, key, kind);
     }
@@ -712,6 +737,37 @@ public abstract class Hooks extends SlowPaths {
         : before(receiver, first, last, site);
   }
 
+  /** The same for one that looks at its container's header again by itself. */
+  @Inline
+  public static @Nullable Object beforeLookingUp(
+      @Nullable Object contents,
+      @Nullable Object receiver,
+      @Nullable Object first,
+      @Nullable Object last,
+      int site) {
+    return contents != null && isOwnOrBlank(contents) ? null : before(receiver, first, last, site);
+  }
+
+  /** The same for one that cannot fail either. */
+  @Inline
+  public static @Nullable Object beforeCounting(
+      @Nullable Object contents,
+      @Nullable Object receiver,
+      @Nullable Object first,
+      @Nullable Object last,
+      int site) {
+    return contents != null ? null : before(receiver, first, last, site);
+  }
+
+  /** After one of those two. */
+  @Inline
+  public static void afterLookingUp(
+      @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
+    if (call != null) {
+      after(result, call, receiver, first);
+    }
+  }
+
   /** The same for a call that stores what it is given, and whose result tells nothing. */
   @Inline
   public static @Nullable Object beforeStoring(
@@ -720,7 +776,19 @@ public abstract class Hooks extends SlowPaths {
       @Nullable Object first,
       @Nullable Object last,
       int site) {
-    return contents != null && !isSealed(last) && isWritableByKey(contents)
+    return contents != null && !isSealed(last) && isPlainlyWritable(contents, true)
+        ? null
+        : beforeTheFirstStore(contents, receiver, first, last, site);
+  }
+
+  @OutOfLine
+  private static @Nullable Object beforeTheFirstStore(
+      @Nullable Object contents,
+      @Nullable Object receiver,
+      @Nullable Object first,
+      @Nullable Object last,
+      int site) {
+    return contents != null && !isSealed(last) && (stampIfAnOwnList(contents, site) || isWritableByKey(contents))
         ? null
         : before(receiver, first, last, site);
   }
@@ -733,7 +801,7 @@ public abstract class Hooks extends SlowPaths {
       @Nullable Object first,
       @Nullable Object last,
       int site) {
-    return contents != null && !isSealed(last) && isWritableByKey(contents)
+    return contents != null && !isSealed(last) && isPlainlyWritable(contents, true)
         ? contents
         : before(receiver, first, last, site);
   }

@@ -340,6 +340,12 @@ final class JdkWeaver {
     if (type.endsWith("/HashMap") && method.name.equals("size")) {
       return;
     }
+    if (type.equals("java/util/ArrayList") && method.name.equals("get")) {
+      atReturns(
+          method,
+          () -> Code.of(Code.op(DUP), Code.load(0), Code.number(kindOf(type)), Code.hook("getInJdk")));
+      return;
+    }
     weaveForShown(type, method);
     if (IS_SORTED.matcher(type).matches()
         && (method.access & ACC_PUBLIC) != 0

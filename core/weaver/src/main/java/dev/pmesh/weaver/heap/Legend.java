@@ -7,6 +7,9 @@ import dev.pmesh.policy.Label;
  * {@code first} on.
  */
 final class Legend {
+  /** The extent of one whose number alone tells the label. */
+  static final int ALL_CODES = Integer.MAX_VALUE;
+
   final int number;
   final int first;
   final Label label;

@@ -79,6 +79,8 @@ final class LoopWeaver {
   private final Map<Invariants.Value, Integer> headers = new HashMap<>();
   private final Map<Invariants.Value, Integer> wasSet = new HashMap<>();
   private final List<Saved> saved = new ArrayList<>();
+  private int ownFrom;
+  private int ownTo;
   private int nextSlot;
 
   /** A variable as it was when the turn began. */
@@ -204,6 +206,10 @@ final class LoopWeaver {
       wasSet.put(field, store(INTEGER));
     }
     if (invariants.checksEachTurn) {
+      add(Code.hook("ownFrom"), Code.op(DUP2));
+      ownFrom = store(LONG);
+      add(Code.hook("ownTo"));
+      ownTo = store(LONG);
       loop.changed.stream().forEach(slot -> save(slot, loop.typeAtHead(body, slot)));
       for (Invariants.Value field : invariants.kept.keySet()) {
         save(slotOf(values, field), field.type());
@@ -286,7 +292,7 @@ final class LoopWeaver {
     code.add(
         step.code() instanceof FieldInsnNode field
             ? fields.isReadable(field)
-            : Code.of(Code.hook("isReadable")));
+            : Code.of(new VarInsnNode(LLOAD, ownFrom), new VarInsnNode(LLOAD, ownTo), Code.hook("isReadableRow")));
     add(new JumpInsnNode(IFEQ, again));
     stack.subList(0, below).forEach(this::add);
     add(new VarInsnNode(type.getOpcode(ILOAD), result));

@@ -10,6 +10,12 @@ public class Permit {
   public static final long NOBODY = -1;
   public static final int WRITTEN = 16;
 
+  /** What is added to a row's least header and to its span, so that one signed compare will do. */
+  public static final long BIAS = Long.MIN_VALUE;
+
+  /** The span of a row that has no header. */
+  public static final long NO_ROW = BIAS;
+
   /** The thread's id while the next group of fields holds. */
   public long writer = NOBODY;
 
@@ -40,6 +46,11 @@ public class Permit {
 
   public final int[] writtenAt = new int[WRITTEN];
 
+  /** The row from {@link #stamped} on, as {@link FastPaths#isInRow} takes it. */
+  public long writtenFrom;
+
+  public long writtenTo = NO_ROW;
+
   /** Whether it gives marks. */
   public boolean marks;
 
@@ -49,13 +60,13 @@ public class Permit {
   /** The thread's id while the rest holds. They are what it has read, and need not read again. */
   public long reader = NOBODY;
 
-  // Three rows of marks, each by its least and how far it reaches. The first has its own label.
-  public long ownLeast;
-  public long ownSpan;
-  public long lastLeast;
-  public long lastSpan;
-  public long otherLeast;
-  public long otherSpan;
+  // Three rows of headers. The first has its own label, and nothing that a framework was shown.
+  public long ownFrom;
+  public long ownTo = NO_ROW;
+  public long lastFrom;
+  public long lastTo = NO_ROW;
+  public long otherFrom;
+  public long otherTo = NO_ROW;
   public @Nullable Shadow lastShadow;
 
   /** Whether one of those rows is of a label that is stricter for one key of a map. */

@@ -73,6 +73,13 @@ public abstract class PlainObjects extends FastPaths {
         : null;
   }
 
+  /** As {@link #stampIfOwn}, if it is the commonest kind of container. */
+  @Inline
+  static boolean stampIfAnOwnList(Object contents, int site) {
+    return contents.getClass() == ArrayList.class
+        && stampIfOwn(contents, ((ArrayList<?>) contents).isEmpty() ? BEGAN_EMPTY : 0, false, site);
+  }
+
   /** Whether it is a text or a boxed number, which nothing writes to. */
   @Inline
   protected static boolean isAValue(Object value) {

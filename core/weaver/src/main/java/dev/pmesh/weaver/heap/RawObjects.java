@@ -34,12 +34,6 @@ abstract class RawObjects {
     return (MEMORY.getLong(sample, 0) >>> shift & Integer.MAX_VALUE) == hash;
   }
 
-  /** An object gets a hash code with its first stamp, and most objects never get one. */
-  @Inline
-  protected static boolean mayBeStamped(Object holder) {
-    return (MEMORY.getLong(holder, 0) & HASH_AND_LOCK_BITS) != UNLOCKED;
-  }
-
   private static boolean locksMoveHeaders() {
     Object sample = new Object();
     long plain = MEMORY.getLong(sample, 0) & HASH_AND_LOCK_BITS & ~LOCK_BITS;

@@ -125,14 +125,21 @@ final class ShadowWeaver {
   private static MethodNode reader(ClassNode type) {
     LabelNode done = new LabelNode();
     MethodNode method = method(READ, READS);
-    method.instructions = testing(type, done);
-    method.instructions.add(
+    // It is short enough for either compiler to inline it wherever it is called.
+    method.instructions =
         Code.of(
             Code.load(0),
+            shadow(type, GETFIELD),
+            Code.hook("isFieldReadable"),
+            new JumpInsnNode(IFNE, done),
+            Code.load(0),
             Code.op(DUP),
+            list(type, GETFIELD),
+            Code.hook("order"),
+            Code.load(0),
             shadow(type, GETFIELD),
             new VarInsnNode(ILOAD, 1),
-            Code.hook("readShadow")));
+            Code.hook("readListed"));
     method.instructions.add(target(type, done, type.name, INTEGER));
     method.instructions.add(Code.op(RETURN));
     return method;

@@ -135,7 +135,8 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     range = now == null ? null : HashRange.find(now);
     earlier = range == null ? 0 : (long) range.reserved() << Dispatch.hashAt();
     number = 0;
-    next = span = 0;
+    next = 0;
+    reach(0);
   }
 
   /** It needs the lock. */
@@ -214,7 +215,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
       synchronized (this) {
         if (version == seen && writer == thread) {
           if (reader != thread) {
-            ownSpan = lastSpan = otherSpan = 0;
+            ownTo = lastTo = otherTo = NO_ROW;
             hasFreshSummaries = false;
             lastShadow = null;
             hasACrowd = false;
@@ -228,40 +229,31 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
   }
 
   @Override
-  public void admit(int written) {
-    if (note(LabelNumbers.label(written))) {
-      admit((long) written << Headers.NUMBER_AT, 1L << Headers.NUMBER_AT, written == number);
+  public void admit(long mark, Legend legend) {
+    if (!hasRead(legend.label)) {
+      return;
     }
-  }
-
-  @Override
-  public void admit(Legend legend, int hash) {
-    if (note(legend.label)) {
-      long least =
-          (long) legend.number << Headers.NUMBER_AT | (long) legend.first << Dispatch.hashAt();
-      admit(least, (long) legend.settled(hash) << Dispatch.hashAt(), least == stamped);
-    }
-  }
-
-  /** False if the label has not been read. */
-  private boolean note(Label written) {
-    boolean known = hasRead(written);
-    hasACrowd |= known && written.singledOut() != written;
-    return known;
+    boolean isOfACrowd = legend.label.singledOut() != legend.label;
+    hasACrowd |= isOfACrowd;
+    long least = mark >> Headers.SHOWN_AT << Headers.SHOWN_AT | (long) legend.first << Dispatch.hashAt();
+    long codes = legend.settled(Memory.LINKED.hashOf(mark));
+    // What is found by a key in another request's map is no aggregate.
+    boolean isOwn = least == stamped || (least == (long) number << Headers.NUMBER_AT && !isOfACrowd);
+    admit(least, codes << Dispatch.hashAt(), isOwn && number != 0);
   }
 
   private void admit(long least, long reach, boolean isOwn) {
     if (isOwn) {
-      ownLeast = least;
-      ownSpan = reach;
+      ownFrom = least + BIAS;
+      ownTo = reach + BIAS;
       return;
     }
-    if (least != lastLeast) {
-      otherLeast = lastLeast;
-      otherSpan = lastSpan;
+    if (least + BIAS != lastFrom) {
+      otherFrom = lastFrom;
+      otherTo = lastTo;
     }
-    lastLeast = least;
-    lastSpan = reach;
+    lastFrom = least + BIAS;
+    lastTo = reach + BIAS;
   }
 
   @Override
@@ -280,7 +272,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     if (own == null || !(cell.hasTheSummary(own.number) || own.add(cell))) {
       return 0;
     }
-    admit((long) own.number << Headers.NUMBER_AT, 1L << Headers.NUMBER_AT, false);
+    admit(Headers.SUMMARY | (long) own.number << Headers.NUMBER_AT, Headers.SHOWN, false);
     return own.number;
   }
 
@@ -449,8 +441,10 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
   /** Its request's marks now reach so far. */
   private void reach(long all) {
     span = all;
-    if (ownLeast == stamped && ownSpan != 0) {
-      ownSpan = all;
+    writtenFrom = stamped + BIAS;
+    writtenTo = all + BIAS;
+    if (ownFrom == writtenFrom && ownTo != NO_ROW && all != 0) {
+      ownTo = writtenTo;
     }
   }
 
@@ -459,7 +453,8 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     if (now != range) {
       range = now;
       number = 0;
-      earlier = next = span = 0;
+      earlier = next = 0;
+      reach(0);
     }
     if (number == 0) {
       number = label == null ? Headers.BLANK : now.numberOf(label);
@@ -467,6 +462,7 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
       stamped = (long) number << Headers.NUMBER_AT | first;
       unstamped = (long) Headers.BLANK << Headers.NUMBER_AT | first;
       marks = number != 0;
+      reach(span);
     }
     return marks;
   }
