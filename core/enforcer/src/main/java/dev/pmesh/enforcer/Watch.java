@@ -1,6 +1,9 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.policy.Label;
+import java.util.ArrayList;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,25 @@ public final class Watch {
       }
     }
     return true;
+  }
+
+  /** The hearer is given each higher label before the zone has it, on the thread that brings it. */
+  public static void hearOfRises(Zone zone, Consumer<Label> hearer) {
+    synchronized (zone) {
+      if (zone.hearers == null) {
+        zone.hearers = new ArrayList<>(2);
+      }
+      zone.hearers.add(hearer);
+    }
+  }
+
+  public static void stopHearing(Zone zone, Consumer<Label> hearer) {
+    synchronized (zone) {
+      int at = zone.hearers == null ? -1 : zone.hearers.lastIndexOf(hearer);
+      if (zone.hearers != null && at >= 0) {
+        zone.hearers.remove(at);
+      }
+    }
   }
 
   /** What the zone's request has been given to {@link #keep}. */

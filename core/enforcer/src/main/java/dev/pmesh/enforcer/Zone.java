@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,9 @@ public final class Zone {
 
   /** In an outermost zone: the threads that remember what a zone of this work holds. */
   volatile @Nullable Watch watches;
+
+  /** See {@link Watch#hearOfRises}. It needs the lock. */
+  @Nullable List<Consumer<Label>> hearers;
 
   /** See {@link Watch#keep}. */
   volatile @Nullable Runnable kept;
@@ -231,6 +235,9 @@ public final class Zone {
   private synchronized void raise(Label joined, String origin) {
     gate.noteHeld(joined);
     Rise next = last.with(joined, origin);
+    for (int i = 0; hearers != null && i < hearers.size(); i++) {
+      hearers.get(i).accept(next.label());
+    }
     // Watchers hear first, as another thread that finds the label raised takes its data at once.
     Zone root = root();
     synchronized (root) {

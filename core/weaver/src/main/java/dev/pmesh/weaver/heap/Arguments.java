@@ -22,6 +22,10 @@ final class Arguments {
   private static final Pattern FILLED =
       Pattern.compile("\\[.*|java/nio/\\w+Buffer|java/util/Collection");
 
+  private static final Pattern READ_AGAIN =
+      Pattern.compile(
+          "\\[.*|java/(util/\\w*(Collection|List|Set|Map)|nio/\\w+Buffer|lang/(Iterable|StringB\\w+))");
+
   private Arguments() {}
 
   /** The position of the argument that the method writes to, or -1. */
@@ -78,6 +82,11 @@ final class Arguments {
     return mayHaveAStamp(type)
         && !type.getInternalName().startsWith("java/util/function/")
         && !(type.getInternalName().equals(Code.OBJECT) && owner.startsWith("java/util/"));
+  }
+
+  /** Whether to read it again after the call, as another thread may have written to it. */
+  static boolean mayChangeMeanwhile(Type type) {
+    return READ_AGAIN.matcher(type.getInternalName()).matches();
   }
 
   /** Whether a framework is given what may be one of the JDK's containers. */

@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.heap;
 
+import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Treatment;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.PerClass;
@@ -232,6 +233,8 @@ final class Backing {
             new ConcurrentHashMap<>(),
             new EnumMap<>(Role.class),
             Collections.unmodifiableMap(new HashMap<>())));
+    Map<?, ?> concurrent = new ConcurrentHashMap<>();
+    samples.addAll(List.of(concurrent.keySet(), concurrent.values(), concurrent.entrySet()));
     collections.forEach(each -> samples.addAll(List.of(each, each.iterator())));
     samples.forEach(each -> Memory.LINKED.listAsPlain(each.getClass(), of(each.getClass()).link));
   }
@@ -387,6 +390,11 @@ final class Backing {
 
   /** Stamps the innermost object, and each library's on the way, which may have more state. */
   void write(Object holder, Site site) {
+    write(holder, site, null, Stamp.SEVERAL);
+  }
+
+  /** The same with the given label and request, or with this thread's if there is no label. */
+  void write(Object holder, Site site, @Nullable Label label, long request) {
     Backing backing = this;
     Object each = holder;
     for (int depth = 1; ; ) {
@@ -395,15 +403,10 @@ final class Backing {
         if (backing.entry) {
           Memory.LINKED.watch(ENTRY_VALUE);
         }
-        if (backing.scratch) {
-          Scratch.noteIfEmpty(each, site);
-        }
-        Stamps.write(each, site);
-        for (long field : backing.arrays) {
-          Object array = Memory.LINKED.reference(each, field);
-          if (array != null) {
-            Shown.written(array);
-          }
+        if (label == null) {
+          backing.stamp(each, site);
+        } else {
+          Cells.of(each).write(site, label, request);
         }
       }
       if (next == null) {
@@ -412,6 +415,19 @@ final class Backing {
       depth += backing.step;
       each = next;
       backing = backing.ofNext(next);
+    }
+  }
+
+  private void stamp(Object holder, Site site) {
+    if (scratch) {
+      Scratch.noteIfEmpty(holder, site);
+    }
+    Stamps.write(holder, site);
+    for (long field : arrays) {
+      Object array = Memory.LINKED.reference(holder, field);
+      if (array != null) {
+        Shown.written(array);
+      }
     }
   }
 

@@ -88,6 +88,14 @@ final class Births {
     return HOLDERS_BY_NAME.contains(type) || WRAPPERS_BY_NAME.contains(type);
   }
 
+  static boolean isAContainer(Class<?> type) {
+    return HOLDERS.contains(type) || WRAPPERS.contains(type);
+  }
+
+  static boolean isABuilder(Class<?> type) {
+    return type.getName().endsWith(BUILDER);
+  }
+
   /** Its map has its contents. */
   static boolean isASet(Class<?> type) {
     return WRAPPERS.contains(type);
@@ -103,7 +111,7 @@ final class Births {
     if (type.isArray() || type.getClassLoader() == null) {
       return mayHaveAMark(type);
     }
-    return type.getName().endsWith(BUILDER)
+    return isABuilder(type)
         || (Treatment.of(type.getName(), type.getClassLoader()) == Treatment.OPAQUE
             && !ConcurrentMap.class.isAssignableFrom(type)
             && !Role.CACHE.covers(type)

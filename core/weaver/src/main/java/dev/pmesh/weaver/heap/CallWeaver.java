@@ -226,6 +226,7 @@ final class CallWeaver {
 
   private InsnList onArguments() {
     InsnList code = new InsnList();
+    InsnList again = new InsnList();
     boolean stamps = false;
     for (int i = 0; i < types.length; i++) {
       if (!call.owner.startsWith("java/") && Arguments.mayHoldArrays(types[i])) {
@@ -244,10 +245,10 @@ final class CallWeaver {
       if (i == written) {
         stamps = true;
       } else if (Arguments.isRead(call.owner, types[i])) {
-        code.add(
-            Code.of(
-                Code.load(slots[i]),
-                Code.hook(types[i].getSort() == Type.ARRAY ? "readArray" : "readArgument")));
+        code.add(read(i));
+        if (Arguments.mayChangeMeanwhile(types[i])) {
+          again.add(read(i));
+        }
         if (isLent(i)) {
           code.add(lend(i, Arguments.isSliced(types, i) ? Loan.IN_PART : Loan.WHOLE));
         }
@@ -275,6 +276,7 @@ final class CallWeaver {
     if (lendsAny()) {
       body.after(step, Body.leave(body.loans()));
     }
+    body.after(step, again);
     if (call.name.equals("clone")
         && !isStatic()
         && types.length == 0
@@ -282,6 +284,11 @@ final class CallWeaver {
       code.add(Code.of(Code.op(DUP), Code.hook("readArgument")));
     }
     return code;
+  }
+
+  private InsnList read(int index) {
+    String hook = types[index].getSort() == Type.ARRAY ? "readArray" : "readArgument";
+    return Code.of(Code.load(slots[index]), Code.hook(hook));
   }
 
   private InsnList lend(int index, int terms) {
@@ -405,7 +412,8 @@ final class CallWeaver {
             Code.load(effect),
             Code.load(receiver),
             reference(0),
-            Code.hook(shorter != null ? "afterLookingUp" : tells ? "afterReading" : "afterStoring")));
+            Code.hook(
+                shorter != null ? "afterLookingUp" : tells ? "afterReading" : "afterStoring")));
     return Code.of(
         Code.op(DUP),
         Code.op(DUP),

@@ -160,7 +160,9 @@ final class Effects {
           write == Access.Write.IF_FLUENT || call.isNamed(STORES)
               ? Parts.storing(access, base)
               : access;
-      return RisingWrite.mayBe(access, receiver) ? new RisingWrite(access, whole, null) : whole;
+      return RisingWrite.mayBe(access, receiver)
+          ? new RisingWrite(access, whole, null, null)
+          : whole;
     }
     if (Map.class.isAssignableFrom(receiver) && call.isNamed(COUNTS)) {
       return backing.counting;

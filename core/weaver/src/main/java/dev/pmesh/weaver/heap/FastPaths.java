@@ -155,7 +155,10 @@ public abstract class FastPaths extends Headers {
   /** As {@link #isWritable}, also for an array whose cell has this thread's stamp for the site. */
   @Inline
   public static boolean isWritableAt(@Nullable Object array, int site) {
-    return array == null || isPlainlyWritable(array, false) || isWritable(array) || wasWritten(array, site);
+    return array == null
+        || isPlainlyWritable(array, false)
+        || isWritable(array)
+        || wasWritten(array, site);
   }
 
   @Inline
@@ -175,8 +178,7 @@ public abstract class FastPaths extends Headers {
     Permit permit = permitAt(thread);
     long header = header(container);
     return permit.writer == thread
-        && (isWithin(header, permit.stamped, permit.span)
-            || (permit.blank && isBare(header)));
+        && (isWithin(header, permit.stamped, permit.span) || (permit.blank && isBare(header)));
   }
 
   /**

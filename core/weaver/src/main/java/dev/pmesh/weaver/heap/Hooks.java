@@ -14,6 +14,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Spliterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -399,6 +400,20 @@ public abstract class Hooks extends SlowPaths {
     if (on && wrapper != null && !isPlain(wrapper)) {
       slow.onReadWrapperInJdk(wrapper);
     }
+  }
+
+  // Each gives what a concurrent container is to use in place of the first argument.
+
+  public static @Nullable Object walker(@Nullable Object function, Object container) {
+    return on && function != null ? new Walker(function, container) : function;
+  }
+
+  public static @Nullable Object pairWalker(@Nullable Object function, Object container) {
+    return on && function != null ? new PairWalker(function, container) : function;
+  }
+
+  public static Spliterator<Object> walk(Spliterator<Object> items, Object container) {
+    return on ? new Walk(items, container) : items;
   }
 
   @OutOfLine
@@ -788,7 +803,9 @@ public abstract class Hooks extends SlowPaths {
       @Nullable Object first,
       @Nullable Object last,
       int site) {
-    return contents != null && !isSealed(last) && (stampIfAnOwnList(contents, site) || isWritableByKey(contents))
+    return contents != null
+            && !isSealed(last)
+            && (stampIfAnOwnList(contents, site) || isWritableByKey(contents))
         ? null
         : before(receiver, first, last, site);
   }

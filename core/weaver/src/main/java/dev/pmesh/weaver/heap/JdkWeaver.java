@@ -175,6 +175,7 @@ final class JdkWeaver {
             VALUES.stream(),
             Stream.of(TEXT),
             OTHER_VIEWS.stream(),
+            WalkWeaver.TYPES.stream(),
             parts()
                 .map(Type::getInternalName)
                 .filter(
@@ -199,6 +200,9 @@ final class JdkWeaver {
       int size = method.instructions.size();
       if (HAS_ENTRIES.matcher(type.name).matches()) {
         weaveEntries(method);
+      }
+      if (WalkWeaver.TYPES.contains(type.name)) {
+        WalkWeaver.weave(method);
       }
       if (TOOLS.containsKey(type.name)) {
         TOOLS.get(type.name).accept(method);
@@ -343,7 +347,9 @@ final class JdkWeaver {
     if (type.equals("java/util/ArrayList") && method.name.equals("get")) {
       atReturns(
           method,
-          () -> Code.of(Code.op(DUP), Code.load(0), Code.number(kindOf(type)), Code.hook("getInJdk")));
+          () ->
+              Code.of(
+                  Code.op(DUP), Code.load(0), Code.number(kindOf(type)), Code.hook("getInJdk")));
       return;
     }
     weaveForShown(type, method);
@@ -487,7 +493,7 @@ final class JdkWeaver {
     return code;
   }
 
-  private static void atReturns(MethodNode method, Supplier<InsnList> barrier) {
+  static void atReturns(MethodNode method, Supplier<InsnList> barrier) {
     for (AbstractInsnNode code : method.instructions.toArray()) {
       if (Code.isReturn(code)) {
         method.instructions.insertBefore(code, barrier.get());

@@ -100,8 +100,7 @@ final class Legends {
   static void storedFrom(@Nullable Object source) {
     if (source == null
         || !mayBeNeeded()
-        || !(Births.isAContainer(source.getClass().getName().replace('.', '/'))
-            || Backing.of(source.getClass()).isFrozen())) {
+        || !(Births.isAContainer(source.getClass()) || Backing.of(source.getClass()).isFrozen())) {
       return;
     }
     Object items = source instanceof Map<?, ?> map ? map.values() : source;

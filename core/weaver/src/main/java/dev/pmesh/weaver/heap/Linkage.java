@@ -37,7 +37,10 @@ final class Linkage {
           "PlainObjects",
           "Routes",
           "SlowPaths",
-          "Hooks");
+          "Hooks",
+          "Walker",
+          "PairWalker",
+          "Walk");
 
   /** They name the copies, and so no other class may name them. */
   private static final List<String> LINKED = List.of("ThreadPermit", "Dispatch");

@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before a copy of an array, to tell whether it was written. Null if it counts as written
  * @param others the loans of the same call
+ * @param open what stamps the argument meanwhile, if other threads may be reading it
  */
-record Loan(Object argument, @Nullable Object before, Site site, @Nullable Loan others)
+record Loan(
+    Object argument,
+    @Nullable Object before,
+    Site site,
+    @Nullable Loan others,
+    @Nullable OpenWrite open)
     implements Runnable {
   // The terms: an array that a framework is given whole or in part, or what a call is known to
   // fill.
@@ -28,26 +34,31 @@ record Loan(Object argument, @Nullable Object before, Site site, @Nullable Loan 
   /** Gives what to run after the call. */
   static Loan of(Object argument, int terms, Site site, @Nullable Loan others) {
     if (argument.getClass().isArray() && Array.getLength(argument) == 0) {
-      return new Loan(argument, argument, site, others); // All code may share it, for toArray.
+      return new Loan(
+          argument, argument, site, others, null); // All code may share it, for toArray.
     }
     if (terms == TO_WRITE) {
+      OpenWrite open = OpenWrite.begin(argument, site);
       Backing.writeThrough(argument, site);
-      return new Loan(argument, null, site, others);
+      return new Loan(argument, null, site, others, open);
     }
     Shown.show(argument, site);
     int length = Array.getLength(argument);
     if (terms == IN_PART && length > MAX_SLICED) {
-      return new Loan(argument, null, site, others);
+      return new Loan(argument, null, site, others, null);
     }
     Object copy = Array.newInstance(argument.getClass().componentType(), length);
     System.arraycopy(argument, 0, copy, 0, length);
-    return new Loan(argument, copy, site, others);
+    return new Loan(argument, copy, site, others, null);
   }
 
   @Override
   public void run() {
     if (before == null || !isAs(before)) {
       Backing.writeThrough(argument, site);
+    }
+    if (open != null) {
+      open.end();
     }
     if (others != null) {
       others.run();

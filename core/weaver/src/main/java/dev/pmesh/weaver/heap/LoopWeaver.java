@@ -292,7 +292,10 @@ final class LoopWeaver {
     code.add(
         step.code() instanceof FieldInsnNode field
             ? fields.isReadable(field)
-            : Code.of(new VarInsnNode(LLOAD, ownFrom), new VarInsnNode(LLOAD, ownTo), Code.hook("isReadableRow")));
+            : Code.of(
+                new VarInsnNode(LLOAD, ownFrom),
+                new VarInsnNode(LLOAD, ownTo),
+                Code.hook("isReadableRow")));
     add(new JumpInsnNode(IFEQ, again));
     stack.subList(0, below).forEach(this::add);
     add(new VarInsnNode(type.getOpcode(ILOAD), result));

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rest before the call, the write itself. Afterwards, what that has left to do
  * @param label the writer's when the call began
+ * @param open what stamps the receiver meanwhile, if other threads may be reading it
  */
-record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) implements Effect {
+record RisingWrite(
+    Access write, @Nullable Effect rest, @Nullable Label label, @Nullable OpenWrite open)
+    implements Effect {
   private static final Pattern TAKES_CONTENTS =
       Pattern.compile(
           "\\([^)]*(Ljava/(util/(Collection|List|Set|Map|Iterator|stream/\\w+)|lang/(Iterable|Readable))"
@@ -48,8 +51,12 @@ record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) i
         Appendable.class.isAssignableFrom(receiver)
             || Flushable.class.isAssignableFrom(receiver)
             || receiver == StringJoiner.class;
+    if (write.call().takesAFunction()) {
+      return write.write() == Access.Write.BEFORE
+          && !write.call().storesItsFunctionsResult()
+          && OpenWrite.mayBeReadMeanwhile(receiver);
+    }
     return write.write() == Access.Write.BEFORE
-        && !write.call().takesAFunction()
         && (sorts
             || takes(write.call(), TAKES_CONTENTS)
             || (mayConvert && takes(write.call(), TAKES_ANYTHING)));
@@ -57,8 +64,9 @@ record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) i
 
   @Override
   public Effect before(Object receiver, @Nullable Object first, @Nullable Object last) {
+    OpenWrite begun = OpenWrite.begin(receiver, write.call());
     Effect left = requireNonNull(rest).before(receiver, first, last);
-    return new RisingWrite(write, left, Actor.labelOfWrites());
+    return new RisingWrite(write, left, Actor.labelOfWrites(), begun);
   }
 
   @Override
@@ -70,10 +78,13 @@ record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) i
   @Override
   public @Nullable Shortcut shortcut() {
     Shortcut plain = requireNonNull(rest).shortcut();
-    return plain == null
+    return plain == null || OpenWrite.mayBeReadMeanwhile(write.backing().type)
         ? null
         : new Shortcut(
-            plain.start(), plain.backing(), new RisingWrite(write, plain.rest(), null), false);
+            plain.start(),
+            plain.backing(),
+            new RisingWrite(write, plain.rest(), null, null),
+            false);
   }
 
   @Override
@@ -81,6 +92,9 @@ record RisingWrite(Access write, @Nullable Effect rest, @Nullable Label label) i
   public void after(Object receiver, @Nullable Object first, @Nullable Object result) {
     if (!Memory.LINKED.needsNoWrite(receiver) && Actor.labelOfWrites() != label) {
       write.backing().write(receiver, write.call());
+    }
+    if (open != null) {
+      open.end();
     }
     if (rest != null) {
       rest.after(receiver, first, result);

@@ -235,10 +235,12 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
     }
     boolean isOfACrowd = legend.label.singledOut() != legend.label;
     hasACrowd |= isOfACrowd;
-    long least = mark >> Headers.SHOWN_AT << Headers.SHOWN_AT | (long) legend.first << Dispatch.hashAt();
+    long least =
+        mark >> Headers.SHOWN_AT << Headers.SHOWN_AT | (long) legend.first << Dispatch.hashAt();
     long codes = legend.settled(Memory.LINKED.hashOf(mark));
     // What is found by a key in another request's map is no aggregate.
-    boolean isOwn = least == stamped || (least == (long) number << Headers.NUMBER_AT && !isOfACrowd);
+    boolean isOwn =
+        least == stamped || (least == (long) number << Headers.NUMBER_AT && !isOfACrowd);
     admit(least, codes << Dispatch.hashAt(), isOwn && number != 0);
   }
 
