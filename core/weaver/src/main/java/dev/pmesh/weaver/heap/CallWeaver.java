@@ -51,6 +51,7 @@ final class CallWeaver {
           entry("java/util/List", "ofAList"),
           entry("java/util/ArrayList", "ofAList"),
           entry("java/util/Collection", "ofAList"),
+          entry("java/lang/Iterable", "ofAList"),
           entry("java/util/Queue", "ofAQueue"),
           entry("java/util/Deque", "ofAQueue"),
           entry("java/util/ArrayDeque", "ofAQueue"),
@@ -66,6 +67,7 @@ final class CallWeaver {
   private static final Map<String, String> SHORTER =
       Map.of(
           "ofAList.size", "beforeCounting",
+          "ofAList.iterator", "beforeCounting",
           "ofAList.get", "beforeLookingUp",
           "ofAMap.get", "beforeLookingUp",
           "ofAMap.getOrDefault", "beforeLookingUp",
@@ -353,6 +355,18 @@ final class CallWeaver {
         new Call(
             position, call, used, isStatic() ? null : Origins.field(receiver()), givesAConstant());
 
+    if (call.owner.equals("java/util/Iterator") && call.name.equals("next") && used) {
+      body.after(
+          step,
+          Code.of(Code.op(DUP), Code.load(effect), Code.load(receiver), Code.hook("afterNext")));
+      return Code.of(
+          Code.op(DUP),
+          Code.op(DUP),
+          Code.store(receiver),
+          Code.site(site),
+          Code.hook("beforeNext"),
+          Code.store(effect));
+    }
     String family = isStatic() ? null : FAMILIES.get(call.owner);
     if (family != null && (Effects.onlyReads(site) || Effects.onlyStores(site))) {
       return onACommonContainer(site, family);
@@ -404,6 +418,7 @@ final class CallWeaver {
     boolean tells =
         reads || (site.isUsed() && !result.getInternalName().matches(".*(Builder|Buffer)"));
     String shorter = HeapBarriers.IN_CONTAINERS ? SHORTER.get(family + "." + call.name) : null;
+    String afterShorter = call.name.equals("iterator") ? "afterIterating" : "afterLookingUp";
     String usual = reads ? "beforeReading" : tells ? "beforeExchanging" : "beforeStoring";
     body.after(
         step,
@@ -412,8 +427,7 @@ final class CallWeaver {
             Code.load(effect),
             Code.load(receiver),
             reference(0),
-            Code.hook(
-                shorter != null ? "afterLookingUp" : tells ? "afterReading" : "afterStoring")));
+            Code.hook(shorter != null ? afterShorter : tells ? "afterReading" : "afterStoring")));
     return Code.of(
         Code.op(DUP),
         Code.op(DUP),

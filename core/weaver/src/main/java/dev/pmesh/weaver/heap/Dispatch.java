@@ -131,6 +131,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected boolean onOwnLabel() {
+    return ThreadPermit.current().readItsOwnLabel();
+  }
+
+  @Override
   protected void onBirth(Object holder) {
     long mark = ThreadPermit.current().nextMark();
     if (mark != 0) {
@@ -325,6 +330,7 @@ final class Dispatch extends Hooks implements Memory {
       }
     } else if (rawReference(holder, own.shadow) instanceof Shadow shadow
         && !isFieldReadable(shadow)
+        && !wasRead(shadow)
         && !ThreadPermit.current().admit(shadow)) {
       ReflectedFields.read(field, holder);
     }

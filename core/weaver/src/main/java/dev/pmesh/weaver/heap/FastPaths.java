@@ -42,8 +42,29 @@ public abstract class FastPaths extends Headers {
     return isReadableHeader(header(array));
   }
 
+  /** The commonest cases of {@link #isReadableHeader}, in the least code. */
   @Inline
-  public static boolean isReadableHeader(long header) {
+  static boolean isPlainlyReadable(long header) {
+    if (isBare(header)) {
+      return true;
+    }
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return (permit.reader == thread
+            && (isInRow(header, permit.ownFrom, permit.ownTo)
+                || isInRow(header, permit.lastFrom, permit.lastTo)))
+        || (NUMBER_BITS != 0 && header >>> SHOWN_AT == BLANK << 1);
+  }
+
+  /** Whether its request made the object and stamped it with this thread's label. */
+  static boolean hasItsOwnLabel(long header) {
+    long thread = threadId();
+    Permit permit = permitAt(thread);
+    return permit.writer == thread && isInRow(header, permit.writtenFrom, permit.writtenTo);
+  }
+
+  @Inline
+  static boolean isReadableHeader(long header) {
     return isBare(header) || hasRead(header);
   }
 
@@ -51,7 +72,7 @@ public abstract class FastPaths extends Headers {
    * If that {@linkplain #isReadableHeader is readable}, it changes before the array's stamp does.
    */
   @Inline
-  public static long headerOf(Object array) {
+  static long headerOf(Object array) {
     return header(array) & ~AGE;
   }
 
@@ -209,10 +230,7 @@ public abstract class FastPaths extends Headers {
   /** For any field of a woven object. */
   @Inline
   public static boolean isFieldReadable(@Nullable Shadow shadow) {
-    return shadow == null
-        || shadow.reader == Thread.currentThread()
-        || shadow.blank
-        || wasRead(shadow);
+    return shadow == null || shadow.reader == Thread.currentThread() || shadow.blank;
   }
 
   /** Load the list first. It is cleared only when the shadow has its fields' stamps. */
@@ -233,7 +251,7 @@ public abstract class FastPaths extends Headers {
   }
 
   @Inline
-  private static boolean wasRead(Shadow shadow) {
+  static boolean wasRead(Shadow shadow) {
     long thread = threadId();
     Permit permit = permitAt(thread);
     return permit.reader == thread && permit.lastShadow == shadow;

@@ -129,7 +129,35 @@ public abstract class Hooks extends SlowPaths {
 
   @OutOfLine
   private static void readShadow(Object holder, Shadow shadow, int name) {
-    slow.onReadShadow(holder, shadow, name);
+    if (!wasRead(shadow)) {
+      slow.onReadShadow(holder, shadow, name);
+    }
+  }
+
+  // A loop that is about to begin asks the next three. They count this thread's own label as read
+  // if that is all that it lacks. Or each request would take a turn with barriers, and the JIT
+  // would compile those too.
+
+  /** For a shadow that is not {@linkplain #isFieldReadable readable} as a whole. */
+  @OutOfLine
+  public static boolean mayPass(Shadow shadow) {
+    return wasRead(shadow)
+        || (shadow.writer == Thread.currentThread()
+            && slow.onOwnLabel()
+            && isFieldReadable(shadow));
+  }
+
+  /** Its {@linkplain #headerOf header}, or zero unless to read it would change nothing. */
+  @Inline
+  public static long headerIfReadable(Object array) {
+    long header = headerOf(array);
+    return isPlainlyReadable(header) || mayPassHeader(header) ? header : 0;
+  }
+
+  @OutOfLine
+  private static boolean mayPassHeader(long header) {
+    return isReadableHeader(header)
+        || (hasItsOwnLabel(header) && slow.onOwnLabel() && isReadableHeader(header));
   }
 
   @Inline
@@ -331,14 +359,16 @@ public abstract class Hooks extends SlowPaths {
   @Inline
   public static void readArray(@Nullable Object array) {
     VarHandle.loadLoadFence();
-    if (array != null && !isReadable(array)) {
+    if (array != null && !isPlainlyReadable(header(array))) {
       readArraySlowly(array);
     }
   }
 
   @OutOfLine
   private static void readArraySlowly(Object array) {
-    slow.onRead(array);
+    if (!isReadable(array)) {
+      slow.onRead(array);
+    }
   }
 
   /** Code that is not woven is given the object. */
@@ -783,7 +813,49 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
-  /** The same for a call that stores what it is given, and whose result tells nothing. */
+  // The next three give none of the commonest iterators to a call. So the JIT, which mostly knows
+  // an iterator's class, need not make it.
+
+  /** After a call of {@code iterator}, which {@link #beforeCounting} came before. */
+  @Inline
+  public static void afterIterating(
+      @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
+    if (ofAList(receiver) == null && call != null) {
+      after(result, call, receiver, first);
+    }
+  }
+
+  @Inline
+  public static @Nullable Object beforeNext(@Nullable Object iterator, int site) {
+    if (iterator == null || !isACommonIterator(iterator)) {
+      return beforeAsking(iterator, null, null, site);
+    }
+    readWalked(walkedBy(iterator));
+    return null;
+  }
+
+  @Inline
+  public static void afterNext(@Nullable Object item, @Nullable Object call, Object iterator) {
+    if (isACommonIterator(iterator)) {
+      Object container = walkedBy(iterator);
+      VarHandle.loadLoadFence();
+      readWalked(container);
+    } else {
+      afterAsking(item, call, iterator, null);
+    }
+  }
+
+  @Inline
+  private static void readWalked(@Nullable Object container) {
+    if (container != null && !isOwnOrBlank(container)) {
+      readArgument(container);
+    }
+  }
+
+  /**
+   * As {@link #beforeReading}, for a call that stores what it is given, and whose result tells
+   * nothing.
+   */
   @Inline
   public static @Nullable Object beforeStoring(
       @Nullable Object contents,

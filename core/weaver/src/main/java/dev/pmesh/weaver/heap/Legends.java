@@ -49,16 +49,25 @@ final class Legends {
 
   private static Legend search(int number, int hash) {
     long key = Legend.key(number, hash);
-    Map.Entry<Long, WeakReference<Legend>> below = KEPT.floorEntry(key);
-    Legend kept = below == null ? null : below.getValue().get();
-    if (kept != null && kept.has(key)) {
-      return kept;
+    Legend kept = kept(key);
+    Legend recent = kept == null ? RecentLegends.find(key) : null;
+    if (recent != null) {
+      // A copy would not hear that its request has given back the rest of its codes.
+      return new Legend(number, recent.first, recent.settled(hash), recent.label);
     }
-    // A copy would not hear that its request has given back the rest of its codes.
-    Legend recent = RecentLegends.find(key);
-    return recent == null
-        ? new Legend(number, hash, 1, LabelNumbers.label(number).about(Subjects.MIXED))
-        : new Legend(number, recent.first, recent.settled(hash), recent.label);
+    if (kept == null) {
+      Anchors.settleAll();
+      kept = kept(key);
+    }
+    return kept != null
+        ? kept
+        : new Legend(number, hash, 1, LabelNumbers.label(number).about(Subjects.MIXED));
+  }
+
+  private static @Nullable Legend kept(long key) {
+    Map.Entry<Long, WeakReference<Legend>> below = KEPT.floorEntry(key);
+    Legend nearest = below == null ? null : below.getValue().get();
+    return nearest != null && nearest.has(key) ? nearest : null;
   }
 
   /** Lets it be found for as long as something else refers to it. */
@@ -87,12 +96,11 @@ final class Legends {
     if (mark != 0) {
       HeaderStamps.of(value, mark); // Another request's now has its legend beside it.
     }
-    // What an earlier request has stored is not of this one's making.
     Cell known = Cells.find(value);
     HashRange range =
         known != null && known.storedBy != null ? null : Memory.LINKED.clearance().latestRange();
     if (range != null) {
-      Cells.beside(value).storedBy = range.keepTheLegends();
+      Anchors.add(value, range);
     }
   }
 

@@ -17,6 +17,8 @@ import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INTEGER;
 import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.LCMP;
+import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.LLOAD;
 import static org.objectweb.asm.Opcodes.LONG;
 import static org.objectweb.asm.Opcodes.NOP;
@@ -186,13 +188,13 @@ final class LoopWeaver {
       code.add(
           value.load() instanceof FieldInsnNode field
               ? fields.isReadable(field)
-              : Code.of(Code.hook("isReadable")));
+              : Code.of(Code.hook("headerIfReadable"), Code.op(LCONST_0), Code.op(LCMP)));
       add(orElse(IFEQ));
     }
     for (Invariants.Value array : invariants.sources) {
-      add(load(array), orElse(IFNULL), load(array), Code.hook("headerOf"), Code.op(DUP2));
+      add(load(array), orElse(IFNULL), load(array), Code.hook("headerIfReadable"), Code.op(DUP2));
       headers.put(array, store(LONG));
-      add(Code.hook("isReadableHeader"), orElse(IFEQ));
+      add(Code.op(LCONST_0), Code.op(LCMP), orElse(IFEQ));
     }
     invariants.targets.forEach(
         (store, array) ->

@@ -27,7 +27,10 @@ final class OpenWrite implements Consumer<Label> {
 
   /** False for the commonest classes of which no two threads may use one object at once. */
   static boolean mayBeReadMeanwhile(Class<?> type) {
-    return !type.isArray() && !Births.isAContainer(type) && !Buffer.class.isAssignableFrom(type) && !Births.isABuilder(type);
+    return !type.isArray()
+        && !Births.isAContainer(type)
+        && !Buffer.class.isAssignableFrom(type)
+        && !Births.isABuilder(type);
   }
 
   /** Null if there is no need. One that is never ended lasts as long as its zone. */

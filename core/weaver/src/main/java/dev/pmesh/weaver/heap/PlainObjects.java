@@ -23,6 +23,10 @@ public abstract class PlainObjects extends FastPaths {
 
   private static final Class<?> LIST_ITERATOR = new ArrayList<>().iterator().getClass();
   private static final long ITS_LIST = rawOffset(LIST_ITERATOR, "this$0");
+  private static final Class<?> KEY_ITERATOR = new HashMap<>().keySet().iterator().getClass();
+  private static final Class<?> VALUE_ITERATOR = new HashMap<>().values().iterator().getClass();
+  private static final Class<?> ENTRY_ITERATOR = new HashMap<>().entrySet().iterator().getClass();
+  private static final long ITS_TABLE = rawOffset(KEY_ITERATOR.getSuperclass(), "this$0");
   private static final Class<?> HEAP_BUFFER = ByteBuffer.allocate(0).getClass();
   static final long ITS_ARRAY = rawOffset(ByteBuffer.class, "hb");
   private static final long ITS_MAP = rawOffset(HashSet.class, "map");
@@ -59,6 +63,24 @@ public abstract class PlainObjects extends FastPaths {
   @Inline
   public static @Nullable Object ofAnIterator(@Nullable Object receiver) {
     return wrapped(receiver, LIST_ITERATOR, ITS_LIST);
+  }
+
+  /** The list or map of one that {@link #isACommonIterator}. */
+  @Inline
+  static @Nullable Object walkedBy(Object iterator) {
+    return iterator.getClass() == LIST_ITERATOR
+        ? MEMORY.getReference(iterator, ITS_LIST)
+        : MEMORY.getReference(iterator, ITS_TABLE);
+  }
+
+  /** Those never have a stamp of their own. */
+  @Inline
+  static boolean isACommonIterator(Object iterator) {
+    Class<?> type = iterator.getClass();
+    return type == LIST_ITERATOR
+        || type == KEY_ITERATOR
+        || type == VALUE_ITERATOR
+        || type == ENTRY_ITERATOR;
   }
 
   @Inline

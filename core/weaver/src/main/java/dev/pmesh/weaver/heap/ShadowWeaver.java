@@ -109,6 +109,10 @@ final class ShadowWeaver {
         shadow(type, GETFIELD),
         new VarInsnNode(ILOAD, 1),
         Code.hook("isUnlisted"),
+        new JumpInsnNode(IFNE, readable),
+        Code.load(0),
+        shadow(type, GETFIELD),
+        Code.hook("mayPass"),
         new JumpInsnNode(IFNE, readable));
   }
 

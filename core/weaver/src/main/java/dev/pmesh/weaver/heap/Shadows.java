@@ -157,6 +157,11 @@ final class Shadows {
     return layout.stamps(requireNonNull(Memory.LINKED.content(holder, shadow)), listed);
   }
 
+  static boolean wasMadeBy(long request, Object holder, long shadow) {
+    Content content = Memory.LINKED.content(holder, shadow);
+    return content != null && content.birth != null && content.birth.request == request;
+  }
+
   /** Only for the thread of the object's {@link Birth}. */
   static void list(Object holder, long shadow, int name) {
     long at = layout(holder, shadow).list;

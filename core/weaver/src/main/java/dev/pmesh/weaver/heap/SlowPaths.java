@@ -20,6 +20,9 @@ abstract class SlowPaths extends Routes {
 
   protected abstract @Nullable Permit onNoPermit();
 
+  /** False if the fast paths cannot be let pass it. */
+  protected abstract boolean onOwnLabel();
+
   protected abstract void onBirth(Object holder);
 
   protected abstract void onAdopt(Object result, boolean withGroups);

@@ -118,7 +118,10 @@ final class Stamps {
       Legends.stored(value);
       Cells.of(holder).write(site, label, Actor.request());
     } else if (site.isConstruction() || !Memory.LINKED.clearance().writeOwn(holder, shadow, site)) {
-      Legends.stored(value);
+      // Its request has to store an object of its own before any other can have that.
+      if (value != null && !Shadows.wasMadeBy(Actor.request(), holder, shadow)) {
+        Legends.stored(value);
+      }
       Shadows.write(holder, shadow, site, label, Actor.request());
     }
   }

@@ -222,10 +222,34 @@ final class ThreadPermit extends Permit implements Clearance, Watch.Watcher {
           }
           read = more;
           reader = thread;
+          admitItsOwn();
         }
       }
     }
     return true;
+  }
+
+  /** False if it has none, or has no permit. */
+  boolean readItsOwnLabel() {
+    Label own = isGranted() ? label : null;
+    if (own == null || !(hasRead(own) || covers(own))) {
+      return false;
+    }
+    synchronized (this) {
+      admitItsOwn();
+    }
+    return true;
+  }
+
+  /** Lets the fast paths pass all that it makes, if it has read its label. It needs the lock. */
+  private void admitItsOwn() {
+    if (label != null && writer == thread && hasRead(label)) {
+      name(birth, false);
+      if (number != 0 && span != 0 && ownTo == NO_ROW) {
+        hasACrowd |= label.singledOut() != label;
+        admit(stamped, span, true);
+      }
+    }
   }
 
   @Override

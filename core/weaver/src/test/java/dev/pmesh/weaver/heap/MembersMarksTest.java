@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under consent each request has a label of its own, and its objects' headers only hint at it. */
 class MembersMarksTest extends MeshFixture {
@@ -100,8 +102,9 @@ class MembersMarksTest extends MeshFixture {
     assertThat(reachesAds(7, () -> keeper.keep(sum(hers.kept()) + sum(his.kept())))).isFalse();
   }
 
-  @Test
-  void whatWasStoredOrReadKeepsItsMembersAndTheRestReachesNoAds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void whatWasStoredOrReadKeepsItsMembersAndTheRestReachesNoAds(int collections) throws Exception {
     Map<Integer, Profile> cache = Caffeine.newBuilder().<Integer, Profile>build().asMap();
     Map<Integer, Profile> map = new ConcurrentHashMap<>();
     List<Profile> list = new ArrayList<>();
@@ -128,6 +131,10 @@ class MembersMarksTest extends MeshFixture {
             () -> sum(last.likes()),
             () -> sum(read.kept()));
 
+    for (int i = 0; i < collections; i++) {
+      System.gc();
+      reachesAds(30, () -> map.put(30, new Profile(likesOf(30))));
+    }
     letManyRequestsPass();
 
     for (int member = 1; member <= reads.size(); member++) {
