@@ -204,7 +204,7 @@ final class Backing {
   }
 
   /** Tells {@link PlainObjects} of its classes. */
-  @SuppressWarnings("UnnecessaryStringBuilder") // It is there for its class.
+  @SuppressWarnings({"UnnecessaryStringBuilder", "UnnecessaryAsync"}) // They give their classes.
   static void listThePlain() {
     List<Object> samples =
         new ArrayList<>(List.of(ByteBuffer.allocate(0), new byte[0], "", new StringBuilder()));

@@ -251,7 +251,7 @@ public abstract class FastPaths extends Headers {
   }
 
   @Inline
-  static boolean wasRead(Shadow shadow) {
+  protected static boolean wasRead(Shadow shadow) {
     long thread = threadId();
     Permit permit = permitAt(thread);
     return permit.reader == thread && permit.lastShadow == shadow;

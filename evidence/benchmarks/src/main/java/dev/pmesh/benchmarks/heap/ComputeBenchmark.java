@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class ComputeBenchmark {
   private static final int ROUNDS = 6;
   private static final long ROUND_NANOS = 200_000_000;
-  private static final int MEMBERS = 10_000;
   private static final String RESULT = "result ";
 
   private static final String POLICY =
@@ -50,7 +49,7 @@ public final class ComputeBenchmark {
     LABELLED,
     /** The shared data was made in a labelled request too. */
     LABELLED_DATA,
-    /** Each request is of one of many members, so labels differ. */
+    /** Each request is of a new member, so no two have the same label. */
     CONSENT,
     ONE_LABEL
   }
@@ -59,6 +58,7 @@ public final class ComputeBenchmark {
 
   private final Side side;
   private final @Nullable Enforcer enforcer;
+  private long members;
 
   private ComputeBenchmark(Side side) {
     this.side = side;
@@ -132,7 +132,7 @@ public final class ComputeBenchmark {
   private void measure() {
     Computations computations;
     try (Scope task = side == Side.LABELLED_DATA ? task() : null;
-        Scope loading = side == Side.LABELLED_DATA ? enter(0) : null) {
+        Scope loading = side == Side.LABELLED_DATA ? enter() : null) {
       computations = new Computations();
     }
     List<String> lines = new ArrayList<>();
@@ -172,17 +172,17 @@ public final class ComputeBenchmark {
   }
 
   private long request(IntToLongFunction work, int number) {
-    try (Scope request = enter(number)) {
+    try (Scope request = enter()) {
       return work.applyAsLong(number);
     }
   }
 
-  private @Nullable Scope enter(int number) {
+  private @Nullable Scope enter() {
     if (enforcer == null) {
       return null;
     }
     return side == Side.CONSENT
-        ? enforcer.enter("rank", enforcer.consent().of(number % MEMBERS))
+        ? enforcer.enter("rank", enforcer.consent().of(members++))
         : enforcer.enter(side == Side.PUBLIC ? "home" : "rank");
   }
 }
