@@ -19,7 +19,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** One request uses a container that is made for sharing while another is inside a call on it. */
-@SuppressWarnings({"JdkObsolete", "EffectivelyPrivate"}) // Jackson calls the getter.
+// Jackson calls the getter.
+@SuppressWarnings({"JdkObsolete", "EffectivelyPrivate", "ReturnValueIgnored"})
 class RacingCallsTest extends MeshFixture {
   private final ObjectMapper json = new ObjectMapper();
   private final Keeper keeper = new Keeper();
