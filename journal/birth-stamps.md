@@ -51,7 +51,7 @@ So a store to a field moved out of the loop, and a store to an array pays. Even 
 
 | Question | Answer |
 | --- | --- |
-| Numbers run out, as labels differ by member | Nothing tells when an object has died, so none is used again. They take at most 4% of the heap, and a quarter is kept for labels with no member. After that a new label uses the weak table. To fall back to a coarser label would have blocked every member's cached list |
+| Numbers run out, as labels differ by member | Nothing tells when an object has died, so none is used again. They take at most 4% of the heap, and a quarter is kept for labels with no member. After that a new label uses the weak table. ([That failed](members-in-headers.md).) To fall back to a coarser label would have blocked every member's cached list |
 | A header names no request, which a declassifier needs | No two requests have the same hash code with the same number. See below |
 | It names no writer, which an exemption needs | An exempt class's write, and any other request's, moves the stamp to a cell, which names each writer. An exemption that comes later does not free what a header had |
 | A lock moves the header | It is followed with no lock. To ask for the hash code moves it from another thread's stack to a monitor, and waits out a monitor that is being given up |
