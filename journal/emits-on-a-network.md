@@ -109,3 +109,34 @@ In the stand-in, with 9,800 events a second, a broker that lost 60% of its time 
 
 Every queue now has a share of each topic. An instance writes to one queue, and as a rule reads from one. With a queue for each tenth of the fleet, every queue has a tenth's connections and requests.
 `SpreadTest` counts the producers. The price is that a queue which is wholly lost stops all events of its instances, where it stopped one topic of all.
+
+## A third search: wake-ups
+
+On [the whole fleet](second-fleet.md) an emit took 35 to 52 ms, with brokers half idle and hosts that withheld a sixth of their time. My guess was that each wake-up in a follower's round waits for the host.
+
+The rig had round trips of 2 ms, 36 producers and 20,000 to 40,000 events a second. It is in the commit "Try fewer wake-ups in a follower's round, and four connections a producer".
+Turns of 3 s showed a gain of 45% that was only noise. So all its processes now change the variant together every 400 ms, and each figure below is of 30 to 50 s of such turns.
+
+**It shows the fleet's waits, and they are the same three and a half rounds.** What a starved machine changes is the round.
+
+| Mean over all variants, ms | Eight cores of its own | Among 60 to 200 other busy threads on 24 cores |
+| --- | --- | --- |
+| A follower's round: to fetch; to append; to sync | 5.5; 0.3; 1.9 | 12.3; 0.6; 4.0 |
+| Of the fetch, in the leader | 1.3 | 3.9 |
+| A write is held | 16 | 36 |
+| An emit's median | 21 to 27 | 61 to 74 |
+
+| The median, over that with no change | Eight cores | Crowded |
+| --- | --- | --- |
+| A follower syncs on its own thread, which saves two wake-ups | | 0.86 to 1.16, in 15 pairs |
+| The journal's thread no longer syncs a part of a round first | | 0.98; 0.87; 1.02 |
+| Both | 1.03; 1.00; 0.96 | 1.01; 0.84; 1.02 |
+| Followers' fetches on the network threads, which saves two more | | 0.86 to 1.04, in 6 pairs |
+| All three | 0.96; 1.01; 0.92 | |
+| Four connections a producer, each with one request in a turn of 6 ms | 1.32; 1.25; 1.32 | 1.48; 1.75; 1.54 |
+| One fetcher a leader for two, in two rigs side by side | | 0.93; 0.99; 0.97 |
+
+**None is kept.** The first three gain about 4%, which is within their noise. Beyond the leader and the delay, a fetch still takes 2 to 6 ms, in the tunnel and in waking the follower.
+I expected four connections to save the half request that a record waits in its producer. They quadruple the requests and the batches, and lost more than that.
+
+What stands in the way is as before: a write waits for two rounds of the slower follower. Only leaders that push, or confirming with two copies of three, would change that. The first is a new protocol of replication, and the second needs elections by the longest log.

@@ -82,4 +82,4 @@ One run each at 30acae02, with options for the services of both sides.
 
 So pauses are not the p99. The third run's baseline took 18% more CPU than the second's, so its host was slower too.
 
-Overload was not measured again.
+[A later profile](adapters-in-the-tax.md) bounds what the adapters could give back, and looks at overload.
