@@ -26,7 +26,7 @@ This is one run of two rounds of 2 s, on a machine with a load of about 160, so 
 | Feign | 7,712; 10,523 | 4,319; 6,269 | 242; 66 | 313; 135 |
 
 The JDK's plain client had not warmed up, so its row shows nothing. The others keep 0.3 to 0.6. The likely cause is the JDK's transport, which passes each call between threads where they read a socket themselves.
-So the first way is the next to build, for the blocking clients. WebFlux on Tomcat was not timed against Netty.
+[Blocking clients now have a transport of their own.](#a-transport-for-callers-that-wait) WebFlux on Tomcat was not timed against Netty.
 
 What was not foreseen:
 
@@ -34,6 +34,30 @@ What was not foreseen:
   So code that holds data no longer returns a segment to the pool.
 - OkHttp's network interceptors run after the connection, so replacing that skipped them, and with them any `Authorization` that they add. The binding runs them.
 - Apache's client keeps cookies by default, in an object with no barriers. A labelled `Set-Cookie` would have gone back in a public request.
+
+## A transport for callers that wait
+
+To keep each client's own transport would have put TLS, sockets and aborts into every binding. A third way keeps one rule and one set of bindings: `Leg` hands a blocking client's call to a small transport that writes and reads on the caller's thread.
+Netty's decoder parses the reply, and the thread that reads the body's stream pulls each piece through the same checks.
+
+It takes only calls to guarded services, which need no hand-over, with no proxy and at most 32 KB to send. A socket takes that much at once, so the write needs no timeout. All else still runs on the JDK's client.
+
+`StockClientRates` has four threads fetch from a Tomcat in their own process, over mutual TLS. The plain side has no agent and no filter, so the figures include the server's guard. Three JVMs ran side by side on a machine with a load of about 100, and so only their CPU compares.
+
+| µs of CPU a call: the median, and the range | Plain | Before | After | Plain over guarded: before; after |
+| --- | --- | --- | --- | --- |
+| OkHttp, 1 KB, five warm passes | 151 (132 to 187) | 510 (500 to 518) | 288 (251 to 298) | 0.30; **0.52** |
+| Apache | 136 (122 to 148) | 408 (344 to 432) | 215 (158 to 231) | 0.33; **0.63** |
+| Feign | 163 (125 to 179) | 322 (299 to 388) | 164 (124 to 195) | 0.51; **0.99** |
+| OkHttp, 1 MB, three passes | 3,497 | 7,200 | 4,800 | 0.49; **0.73** |
+| Apache | 3,250 | 6,731 | 4,579 | 0.48; **0.71** |
+| Feign | 3,228 | 6,338 | 4,333 | 0.51; **0.75** |
+
+Feign's 0.99 is probably luck. On two cores each, in three runs of 20 s a client, it kept 0.68, 0.63 and 0.77 of the plain rate, against 0.36, 0.23 and 0.23 before.
+There Apache kept 0.39 to 0.63, against 0.12 to 0.31. OkHttp came first, while the guarded JVMs were still compiling, and kept 0.21 to 0.31, against 0.04 to 0.13.
+
+**The aim of 0.9 is still missed.** A profile is flat: the request is built twice, the server's filter checks and seals, and OkHttp's Kotlin runs under barriers. A large body is copied three more times, and each timed read of a channel costs four `fcntl` calls.
+Asynchronous clients, `WebClient` and uploads over 32 KB gained nothing.
 
 ## WebFlux
 
