@@ -685,6 +685,20 @@
         </plugins>
       </build>
     </profile>
+    <!-- Trino needs a JDK 25. Maven itself may run on 17. -->
+    <profile>
+      <id>trino</id>
+      <activation>
+        <property>
+          <name>env.JDK_25_HOME</name>
+        </property>
+      </activation>
+      <modules>
+        <module>trino</module>
+        <module>trino/plugin</module>
+        <module>trino/server</module>
+      </modules>
+    </profile>
     <!-- Sources, Javadoc and the distribution archive. -->
     <profile>
       <id>release</id>

@@ -118,7 +118,13 @@ public final class Enforcer implements AutoCloseable {
       throw e;
     }
     enforcer.close();
-    throw new RefusedException(RefusedException.Reason.NO_LEASE, link.lastProblem());
+    throw new RefusedException(
+        RefusedException.Reason.NO_LEASE,
+        enforcer.gate.lease().isBarred()
+            ? "it runs with no agent, so the policy's entry for "
+                + enforcer.service()
+                + " needs no_agent: true"
+            : link.lastProblem());
   }
 
   /** The exits' guard stays shut, as it closes sockets, labels files and may end the process. */
@@ -166,6 +172,9 @@ public final class Enforcer implements AutoCloseable {
       @Nullable Reporter reporter) {
     JavaAgent.get().start(application);
     Enforcer enforcer = new Enforcer(credentials, link, audit, reporter);
+    if (JavaAgent.needsApproval() && link instanceof WardenLink) {
+      enforcer.gate.lease().requireNoAgentApproved();
+    }
     link.start(enforcer.gate.lease());
     Running.started(enforcer);
     return enforcer;

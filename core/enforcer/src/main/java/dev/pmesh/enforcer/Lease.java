@@ -26,6 +26,8 @@ final class Lease implements Leaseholder {
   private volatile long rollCall = NO_ROLL_CALL;
   private LeasedPolicy longest = held;
   private boolean surrendered;
+  private boolean lacksAgent;
+  private boolean barred;
 
   Lease(Target self, ProcessLabel process, Runnable onRollCall) {
     this.process = process;
@@ -61,14 +63,25 @@ final class Lease implements Leaseholder {
     if (policy.version() != held.policy().version()) {
       process.follow(policy);
     }
-    LeasedPolicy next = new LeasedPolicy(policy, deadlineNanos);
+    barred = lacksAgent && !policy.destination(self.name()).noAgent();
+    LeasedPolicy next =
+        barred ? LeasedPolicy.expired(policy) : new LeasedPolicy(policy, deadlineNanos);
     labelUnsure(next);
     held = next;
-    if (deadlineNanos - longest.deadlineNanos() > 0) {
+    if (!barred && deadlineNanos - longest.deadlineNanos() > 0) {
       longest = held;
     }
     self.forget(); // See PerVersion.
     notifyAll();
+  }
+
+  /** From now on it is valid only under a policy that lets the service run with no agent. */
+  synchronized void requireNoAgentApproved() {
+    lacksAgent = true;
+  }
+
+  synchronized boolean isBarred() {
+    return barred;
   }
 
   /** See {@link Gate#raiseFloorOnceLeased}. */
@@ -114,7 +127,7 @@ final class Lease implements Leaseholder {
 
   synchronized boolean awaitValid(Duration limit) throws InterruptedException {
     long end = System.nanoTime() + limit.toNanos();
-    while (!held.valid() && !surrendered && end - System.nanoTime() > 0) {
+    while (!held.valid() && !surrendered && !barred && end - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
     }
     return held.valid();

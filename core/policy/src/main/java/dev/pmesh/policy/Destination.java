@@ -224,6 +224,11 @@ public final class Destination {
     return place.oneLabel();
   }
 
+  /** Whether it is a service whose owners let it embed an enforcer without the agent. */
+  public boolean noAgent() {
+    return place.noAgent();
+  }
+
   @Override
   public String toString() {
     return name;

@@ -157,16 +157,23 @@ final class PolicyParser {
             "stateless",
             "emptied",
             "one_label",
-            "observe");
+            "observe",
+            "no_agent");
+    Kind kind = kind(fields.required("kind"));
     var place =
         new Rule.Place(
-            kind(fields.required("kind")),
+            kind,
             names(fields, "purposes", this::purposeName),
             fields.flag("compacted"),
             fields.flag("stateless"),
             fields.optional("emptied").map(Yaml::count).orElse(0),
             fields.flag("one_label"),
-            fields.flag("observe"));
+            fields.flag("observe"),
+            // That name is the engine's, which cannot run under the agent.
+            fields
+                .optional("no_agent")
+                .map(Yaml::flag)
+                .orElse(kind == Kind.SERVICE && name.equals("trino")));
     Qualifier qualifier = Qualifier.of(name);
     if (!qualifier.equals(Qualifier.NONE) && qualifier.kind() != place.kind()) {
       throw value.error(
@@ -193,6 +200,9 @@ final class PolicyParser {
     }
     if (place.oneLabel() && place.kind() != Kind.SERVICE) {
       throw value.error(Names.quote(name) + " has 'one_label', so it must be a service");
+    }
+    if (place.noAgent() && place.kind() != Kind.SERVICE) {
+      throw value.error(Names.quote(name) + " has 'no_agent', so it must be a service");
     }
     return place;
   }

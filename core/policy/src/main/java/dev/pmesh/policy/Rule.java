@@ -40,6 +40,7 @@ public sealed interface Rule {
    * @param emptied how often such a peer has lost all that it was sent
    * @param oneLabel whether all that leaves a process of this service carries all that it has held
    * @param observe whether what the rules forbid is audited and let through
+   * @param noAgent whether a process of this service may run its enforcer without the agent
    */
   record Place(
       Kind kind,
@@ -48,15 +49,27 @@ public sealed interface Rule {
       boolean stateless,
       int emptied,
       boolean oneLabel,
-      boolean observe)
+      boolean observe,
+      boolean noAgent)
       implements Rule {
+    public Place(
+        Kind kind,
+        List<String> purposes,
+        boolean compacted,
+        boolean stateless,
+        int emptied,
+        boolean oneLabel,
+        boolean observe) {
+      this(kind, purposes, compacted, stateless, emptied, oneLabel, observe, false);
+    }
+
     /** Whether it may hold any valid label. */
     public boolean carrier() {
       return purposes.isEmpty();
     }
 
     Place observing(boolean only) {
-      return new Place(kind, purposes, compacted, stateless, emptied, oneLabel, only);
+      return new Place(kind, purposes, compacted, stateless, emptied, oneLabel, only, noAgent);
     }
 
     /** Whether a peer with no enforcer can be sent anything under this entry. */

@@ -38,6 +38,7 @@ final class RuleFields {
       out.put("emptied", place.emptied() == 0 ? null : List.of(String.valueOf(place.emptied())));
       out.flag("one_label", place.oneLabel());
       out.flag("observe", place.observe());
+      out.flag("no_agent", place.noAgent());
     } else if (rule instanceof Rule.Source source) {
       out.put("categories", source.categories());
       out.put("purposes", source.purposes());
@@ -83,6 +84,7 @@ final class RuleFields {
             "emptied",
             "one_label",
             "observe",
+            "no_agent",
             "default",
             "max_age",
             "member",
@@ -118,7 +120,8 @@ final class RuleFields {
         fields.containsKey("stateless"),
         fields.containsKey("emptied") ? Integer.parseInt(word("emptied")) : 0,
         fields.containsKey("one_label"),
-        fields.containsKey("observe"));
+        fields.containsKey("observe"),
+        fields.containsKey("no_agent"));
   }
 
   Rule.Source source() {

@@ -131,7 +131,30 @@ class MemoryRulesTest {
   }
 
   @Test
+  void theOwnersOfWhatAServiceAdmitsApproveThatItHasNoAgent() {
+    Policy guarded = POLICY.next(listing(SCORER.formatted("")));
+    Policy bare = guarded.next(listing(SCORER.formatted(", no_agent: true")));
+    assertThat(Policy.decode(bare.encode()).destination("scorer").noAgent()).isTrue();
+    assertThat(guarded.destination("scorer").noAgent()).isFalse();
+    assertThat(Diff.between(guarded, bare).approvals())
+        .containsKey("geo")
+        .doesNotContainKey("privacy");
+    assertThat(Diff.between(bare, bare.next(listing(SCORER.formatted("")))).approvals()).isEmpty();
+  }
+
+  @Test
+  void listingTrinoAsksForNoAgent() {
+    Policy barred = POLICY.next(listing("trino: {kind: service, carrier: true, no_agent: false}"));
+    Policy usual = barred.next(listing("trino: {kind: service, carrier: true}"));
+    assertThat(barred.destination("trino").noAgent()).isFalse();
+    assertThat(usual.destination("trino").noAgent()).isTrue();
+    assertThat(Diff.between(barred, usual).approvals()).containsKeys("geo", "privacy");
+  }
+
+  @Test
   void eachIsRejectedWhereItMeansNothing() {
+    assertThatThrownBy(() -> POLICY.next(listing(MODEL.formatted(", no_agent: true"))))
+        .hasMessageContaining("must be a service");
     assertThatThrownBy(
             () -> POLICY.next(listing("t: {kind: table, carrier: true, stateless: true}")))
         .hasMessageContaining("must be a sink or a service with purposes");

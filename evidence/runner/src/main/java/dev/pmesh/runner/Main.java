@@ -112,7 +112,11 @@ public final class Main {
         List.of("dependency:build-classpath", "-Dmdep.outputFile=" + TestClass.CLASS_PATH));
     command.addAll(List.of("-am", "-pl", String.join(",", selection.modules())));
     long start = System.nanoTime();
-    boolean built = new ProcessBuilder(command).inheritIO().start().waitFor() == 0;
+    boolean built =
+        new ProcessBuilder(command).inheritIO().start().waitFor() == 0
+            && (!selection.needsTrino()
+                || new ProcessBuilder("trino/build", "--packaged").inheritIO().start().waitFor()
+                    == 0);
     System.out.printf(
         "The build %s %.0f s%n",
         built ? "took" : "failed after", (System.nanoTime() - start) / 1e9);

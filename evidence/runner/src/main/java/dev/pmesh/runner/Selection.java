@@ -68,12 +68,20 @@ final class Selection {
     if (needsCommand()) {
       modules.add(Tree.STAND_IN);
     }
+    if (needsTrino()) {
+      modules.add(Tree.TRINO_SERVER);
+    }
     return modules;
   }
 
   /** Whether a job uses {@code ./pmesh} or the published libraries. */
   boolean needsCommand() {
-    return Stream.of(Tree.STARTER, Tree.SIDECARS, Tree.WORKLOADS).anyMatch(parts::contains);
+    return Stream.of(Tree.STARTER, Tree.SIDECARS, Tree.WORKLOADS).anyMatch(parts::contains)
+        || needsTrino();
+  }
+
+  boolean needsTrino() {
+    return classes.keySet().stream().anyMatch(type -> type.module().equals(Tree.TRINO));
   }
 
   List<Job> jobs(boolean lint) throws IOException {

@@ -21,7 +21,8 @@ record TestClass(Path root, String module, String name) {
 
   /** Its runs, of all its tests if the method's name is empty. */
   List<Job> jobs(String method) throws IOException {
-    String jdk = System.getProperty("java.home");
+    String jdk =
+        module.equals(Tree.TRINO) ? System.getenv("JDK_25_HOME") : System.getProperty("java.home");
     List<Job> jobs = new ArrayList<>(List.of(job("", List.of(), jdk, method)));
     String jdk25 = System.getenv("JDK_25_HOME");
     if (jdk25 != null && module.matches(ALSO_ON_JDK_25)) {

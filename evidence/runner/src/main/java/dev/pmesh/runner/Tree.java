@@ -3,6 +3,7 @@ package dev.pmesh.runner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,9 +22,15 @@ record Tree(Path root, Map<String, List<String>> parts) {
   static final String WORKLOADS = "workloads";
   static final String STAND_IN = "evidence/tidewell";
   static final String COMMAND = "tools/cli";
+  static final String TRINO = "trino/plugin";
+  static final String TRINO_SERVER = "trino/server";
 
   static Tree read(Path root) throws IOException {
-    List<String> modules = Xml.read(root.resolve("pom.xml")).texts("/project/modules/module");
+    Xml parent = Xml.read(root.resolve("pom.xml"));
+    List<String> modules = new ArrayList<>(parent.texts("/project/modules/module"));
+    if (System.getenv("JDK_25_HOME") != null) {
+      modules.addAll(parent.texts("/project/profiles/profile[id='trino']/modules/module"));
+    }
     Map<String, String> folders = new HashMap<>();
     Map<String, List<String>> parts = new TreeMap<>();
     for (String module : modules) {
@@ -33,6 +40,11 @@ record Tree(Path root, Map<String, List<String>> parts) {
     }
     parts.replaceAll(
         (module, needs) -> needs.stream().filter(folders::containsKey).map(folders::get).toList());
+    // Its tests start the server by the command.
+    parts.computeIfPresent(
+        TRINO,
+        (module, needs) ->
+            Stream.concat(needs.stream(), Stream.of(COMMAND, TRINO_SERVER)).toList());
     parts.put(MODELS, List.of());
     parts.put(STARTER, List.of(COMMAND, "adapters/grpc", "packaging/bom"));
     parts.put(SIDECARS, List.of(COMMAND));

@@ -29,6 +29,7 @@ class AdapterImportsTest {
           "adapters/s3",
           "adapters/webflux",
           "servers/sidecar",
+          "trino/plugin",
           "examples/adapter");
 
   /** A verdict of its own, or a check that goes past the boundary. */

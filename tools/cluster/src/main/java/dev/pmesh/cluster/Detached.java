@@ -37,6 +37,15 @@ public record Detached(String name, long pid, long startedMillis, long startedTi
             .toList());
   }
 
+  /** Notes one more node, beside those that run. */
+  static void add(ClusterFolder folder, Child child) {
+    JsonFiles.write(
+        file(folder),
+        Stream.concat(
+                running(folder).stream(), Stream.of(of(child.launch().name(), child.handle())))
+            .toList());
+  }
+
   /** The folder's nodes that still run. */
   public static List<Detached> running(ClusterFolder folder) {
     if (!Files.exists(file(folder))) {
@@ -75,9 +84,20 @@ public record Detached(String name, long pid, long startedMillis, long startedTi
     return Files.exists(file(folder)) && !down(folder);
   }
 
-  /** Stops the folder's nodes, all at once, and says which those were. */
+  /** Stops Trino's nodes, and says which those were. */
+  public static List<Detached> stopTrino(ClusterFolder folder) {
+    List<Detached> nodes =
+        running(folder).stream().filter(node -> node.name.startsWith(TrinoNodes.PREFIX)).toList();
+    stopAll(nodes);
+    return nodes;
+  }
+
+  /**
+   * Stops the folder's nodes, and says which those were. Trino goes first, to hand its lease back.
+   */
   public static List<Detached> stop(ClusterFolder folder) {
     List<Detached> nodes = running(folder);
+    var unused = stopTrino(folder);
     stopAll(nodes);
     List<Detached> orphans = orphans(folder);
     stopAll(orphans);

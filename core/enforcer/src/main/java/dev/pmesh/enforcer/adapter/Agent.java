@@ -14,10 +14,11 @@ public final class Agent {
   /**
    * Lets the process run with no agent. It must then run no application code: nothing carries a
    * zone to another thread, and nothing but its adapters guards its sockets, files and logs. Call
-   * it before the first enforcer starts.
+   * it before the first enforcer starts. That has a lease only while the policy gives its service
+   * {@code no_agent}.
    */
   public static void doWithout() {
-    JavaAgent.doWithout();
+    JavaAgent.doWithoutIfApproved();
   }
 
   /** Whether the process {@linkplain #doWithout does without}. */

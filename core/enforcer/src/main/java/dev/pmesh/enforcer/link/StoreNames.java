@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.internal.review.Stock;
 import dev.pmesh.policy.internal.review.StraySources;
 import dev.pmesh.policy.internal.review.Warning;
@@ -84,7 +85,16 @@ public final class StoreNames {
         .forEach(
             (store, had) ->
                 added.computeIfPresent(store, (name, has) -> had.containsAll(has) ? null : has));
-    for (Inventory.Page page : Inventory.pages(new Stock(found.where(), added))) {
+    store(registry, new Stock(found.where(), added));
+  }
+
+  /** Registers one table that belongs to no enrolled database, by its bare name. */
+  public static void addTable(Registry registry, String table, Set<String> columns) {
+    store(registry, new Stock(Qualifier.TABLE, Map.of(table, columns)));
+  }
+
+  private static void store(Registry registry, Stock added) {
+    for (Inventory.Page page : Inventory.pages(added)) {
       // If this fails, a database with the same names has stored the same page.
       registry.compareAndSet(page.valueKey(), null, page.value());
       registry.raise(page.labelKey(), Label.PUBLIC);

@@ -39,6 +39,7 @@ public final class MemberCommand extends AdminCommand {
             admin.policy(),
             (rows, problems) -> rows.count(member));
     held.problems().addAll(KeyedStores.unsearched(admin.policy()));
+    databases.visitLake(control, new RemoteRegistry(admin.registry()), held, member);
     held.problems().forEach(problem -> output.note("warning: " + problem));
     Map<String, Object> fields = Fields.of(report);
     fields.put("stores", report.getStoresMap());

@@ -8,6 +8,8 @@ import dev.pmesh.cli.kafka.BrokerOptions;
 import dev.pmesh.cli.kafka.TopicNames;
 import dev.pmesh.cli.keyed.KeyedStores;
 import dev.pmesh.cli.sql.Databases;
+import dev.pmesh.cli.trino.LakeDoctor;
+import dev.pmesh.cluster.TrinoPlan;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.DatabaseCheck;
 import dev.pmesh.jdbc.UnusableTables;
@@ -64,6 +66,14 @@ public final class DoctorCommand implements Subcommand {
     keyed
         .examine(policy, !named)
         .forEach(it -> findings.add(new Finding(it.store(), it.problems(), it.conditions())));
+    if (!named && control.local()) {
+      TrinoPlan.of(control.cluster())
+          .ifPresent(
+              plan ->
+                  findings.add(
+                      new Finding(
+                          "The lake", LakeDoctor.problems(control.cluster(), plan), List.of())));
+    }
     findings.forEach(this::print);
     boolean sound = findings.stream().allMatch(finding -> finding.problems().isEmpty());
     return examineCertificates() && sound ? OK : FAILED;

@@ -83,6 +83,7 @@ public final class EraseCommand implements Subcommand {
       if (keyed.given() && Erasure.databases(admin.registry(), policy).isEmpty()) {
         erased.needsNoDatabase();
       }
+      databases.visitLake(control, admin.registry(), erased, null);
     }
     erased.problems().forEach(problem -> output.note("pmesh: rows may be left: " + problem));
     erased.receipts().forEach(receipt -> output.note(receipt.describe()));

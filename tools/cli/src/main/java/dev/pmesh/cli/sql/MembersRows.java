@@ -2,6 +2,7 @@ package dev.pmesh.cli.sql;
 
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
+import dev.pmesh.cli.trino.LakeOption;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Erasure;
 import dev.pmesh.jdbc.ShardCheck;
@@ -96,6 +97,20 @@ public final class MembersRows {
       description = "An operator's credentials for the databases, in place of the local cluster's.")
   private @Nullable Path operator;
 
+  @Mixin private LakeOption lake;
+
+  private Credentials operator(ControlOptions control) {
+    return operator != null ? Credentials.load(operator) : control.credentials(Role.OPERATOR);
+  }
+
+  /**
+   * Adds the lake to a visit: one member's rows are counted, or else those of all erased ones go.
+   */
+  public void visitLake(
+      ControlOptions control, Registry registry, Found found, @Nullable String counted) {
+    lake.visit(control, registry, () -> operator(control), found, counted);
+  }
+
   /** One database that fails keeps no other from its visit. */
   public Found visit(ControlOptions control, Registry registry, Policy policy, Visit visit) {
     Found found = new Found(new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
@@ -106,14 +121,10 @@ public final class MembersRows {
       found.problems.add(NONE_GIVEN);
     }
     Set<Qualifier> unvisited = Erasure.databases(registry, policy);
+    // The lake's tables are in no database.
+    unvisited.remove(Qualifier.TABLE);
     for (String database : all) {
-      var source =
-          Databases.source(
-              database,
-              () ->
-                  operator != null
-                      ? Credentials.load(operator)
-                      : control.credentials(Role.OPERATOR));
+      var source = Databases.source(database, () -> operator(control));
       int problems = found.problems.size();
       Consumer<String> problem = why -> found.problems.add(Databases.name(database) + ": " + why);
       int tables = 0;

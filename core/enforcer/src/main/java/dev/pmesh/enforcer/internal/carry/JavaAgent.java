@@ -17,6 +17,7 @@ public abstract class JavaAgent {
   private static final Supplier<JavaAgent> FOUND = Suppliers.memoize(JavaAgent::find);
 
   private static volatile @Nullable JavaAgent none;
+  private static volatile boolean needsApproval;
 
   /**
    * The agent on the class path.
@@ -34,6 +35,18 @@ public abstract class JavaAgent {
    */
   public static void doWithout() {
     none = new NoAgent();
+  }
+
+  /**
+   * The same for a process that runs others' code, and so has a lease only by the policy's word.
+   */
+  public static void doWithoutIfApproved() {
+    needsApproval = true;
+    doWithout();
+  }
+
+  public static boolean needsApproval() {
+    return needsApproval;
   }
 
   /** Whether the process {@linkplain #doWithout does without} an agent. */

@@ -317,6 +317,12 @@ public final class Approvals {
           restricted().stream().filter(admitted::contains).toList(),
           region.describe() + " no longer has one label for each process");
     }
+    if (now.noAgent() && !old.noAgent()) {
+      Set<String> admitted = region.admitted(after, UnaryOperator.identity());
+      askOwnersOf(
+          restricted().stream().filter(admitted::contains).toList(),
+          region.describe() + " may run with no agent to guard its sockets, files and logs");
+    }
   }
 
   private void observing(Regions.Region region, Rule.Place now) {

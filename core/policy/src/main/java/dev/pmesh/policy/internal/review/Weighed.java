@@ -34,6 +34,7 @@ record Weighed(Map<String, Set<String>> fieldsBySection) {
                       "stateless",
                       "emptied",
                       "oneLabel",
+                      "noAgent",
                       "observe")),
               entry("sources", Set.of("categories", "purposes", "absent")),
               entry("declassifiers", Set.of("by", "remove", "add", "approvedBy")),
