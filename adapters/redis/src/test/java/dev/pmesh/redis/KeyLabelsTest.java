@@ -404,6 +404,21 @@ class KeyLabelsTest {
   }
 
   @Test
+  void anObserverReadsAndChangesWhatAPlainClientWrote() {
+    try (Jedis plain = site.plain()) {
+      plain.mset("kept:n", "41", "kept:m", "quaker");
+      plain.rpush("kept:l", "quaker");
+    }
+    assertBlocked(() -> open("INCR kept:n"));
+    mesh.apply(POLICY.replace("app: {", "app: {observe: true, "));
+    assertThat(open("INCR kept:n")).isEqualTo(42L);
+    assertThat(open("RENAME kept:m kept:o; GET kept:o")).isEqualTo("quaker");
+    assertThat(open("RPUSH kept:l more; LINDEX kept:l 0")).isEqualTo("quaker");
+    assertBlocked(() -> ads("GET kept:o"));
+    assertBlocked(() -> ads("LINDEX kept:l 0"));
+  }
+
+  @Test
   void anErasureDeletesHerKeysInEachDatabaseAndCountsThoseOfUnknownMembers() {
     Label city = mesh.label("city");
     Label hers = city.about(mesh.enforcer("app").consent().of(70).subjects());

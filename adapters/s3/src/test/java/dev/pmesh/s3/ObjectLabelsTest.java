@@ -20,6 +20,7 @@ import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -343,6 +344,35 @@ class ObjectLabelsTest {
                     AsyncRequestBody.fromInputStream(lazy(), 6L, pool))));
     assertHas("lazy", "quaker", "religion");
     pool.shutdown();
+  }
+
+  @Test
+  void anOutputStreamThatGetsMoreOnItsWayIsNotStored() throws Exception {
+    for (String key : List.of("written", "outgrown")) {
+      open(
+          () -> {
+            var body = AsyncRequestBody.forBlockingOutputStream(6L);
+            var stored = async.putObject(it -> it.bucket(DOCS).key(key), body);
+            if (key.equals("outgrown")) {
+              Zone.current().join(mesh.label("religion"), "a late read");
+            }
+            Throwable cutShort =
+                catchThrowable(
+                    () -> {
+                      try (OutputStream out = body.outputStream()) {
+                        out.write("quaker".getBytes(UTF_8));
+                      }
+                    });
+            if (key.equals("outgrown")) {
+              assertBlocked(() -> await(stored));
+            } else {
+              assertThat(cutShort).isNull();
+              await(stored);
+            }
+          });
+    }
+    assertHas("written", "quaker");
+    assertAbsent("outgrown");
   }
 
   private static InputStream lazy() {
