@@ -53,6 +53,23 @@ Metadata is stored with each version in one step, and comes back with each read.
 
 A proxy stands for the client, and not the SDK's `DelegatingS3Client`, whose `delegate()` would hand out a plain client with sockets that the agent leaves alone.
 
+## Throughput
+
+`RedisThroughput` on eight quiet cores, guarded over plain in one JVM with the agent. Each run warmed up for 4 s and measured for 3, in alternating slices, and each was of a later build. The goal was 0.9.
+
+| | Jedis | Its pipeline | Lettuce | Asynchronous |
+| --- | --- | --- | --- | --- |
+| Strings of 100 B | 0.88, 0.92, 0.99 | 0.94, 0.84, 0.84 | 0.98, 0.96, 0.93 | 3.2, 3.3, 3.0 |
+| Strings of 65 KB | 1.03, 0.89, 1.02 | 0.89, 0.89, 0.96 | 0.79, 0.88, 0.88 | 0.75, 0.77, 0.79 |
+| Hashes of 100 B, read in the script | 0.51 | 0.13 | 0.45 | 0.86 |
+| The same, read in `MULTI` | 0.69 | 0.15 | 0.72 | 0.82 |
+| Hashes of 65 KB | 0.68 | 0.35 | 0.57 | 0.32 |
+
+After the first run, Lettuce got a string's value as a view and not a copy, which is the step from 0.79 to 0.88. Its one event loop still copies and checksums each large value.
+A pipeline gains little from `MULTI`, since all that follows its first write shares that write's script. The version that read in the script is 39df003e.
+
+`S3Throughput` kept 0.90 and 0.88 on 1 KB, blocking and asynchronous, and 1.06 and 1.13 on 4 MB, in one run. So its noise is over a tenth. It has not been profiled, and the guard looks up the SDK's method by reflection for each request.
+
 ## What the tests showed
 
 - A plain client and a guarded one get the same answers to 12,000 seeded commands of 97 forms: alone, in pipelines and in transactions.
