@@ -48,6 +48,9 @@ One snapshot for both was not possible in a caller's transaction. A result that 
 
 **The planner was misled.** It took `strpos(label, mark) = 0` to pass one row in 200, and chose nested loops. Eight of TPC-H's queries took 2.1 to 3.2 times as long for that. The condition now has the form `<> 1`.
 
+A total of a whole table takes about 600 ns a row where plain SQL takes 60: 65 for the choices, 80 for the mark, and 350 for `pmesh.few`, which names a group's members.
+An aggregate of their hashes as bits would show that they are many for about 100, but a group of few would then need a second run. That was not built.
+
 ## What is left
 
 Under hashed ids, a copy or an aggregate of over two million rows sends the whole list. A result that names nobody still ends when one of its own members withdraws, which at 100 withdrawals a second is any long query over all members.

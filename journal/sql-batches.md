@@ -71,6 +71,9 @@ A sender did not gain the sources of the columns that it filled, as it does with
 | Not built: reading the uptime with no `SET` or handler | 15 less | 15 less | |
 | Not built: the last checks spelt out for an insert | 40 less | | |
 
+Where writes share commits, this work is most of the server's. So only the last write of a shared commit now reads the uptime. With `PipelineThroughput 32 3` on a busy machine, an insert took the server 2.9 times the plain CPU before, in two runs, and 2.0 after, in two.
+That includes leaving out `lock_timeout`. With only that change, one run on quiet cores gave 3.0.
+
 The triggers alone add 70% to the executor's work, so 1.15 times the server's CPU stays out of reach. The first two that were not built need a new format of the schema, and the third gives the deadline's rule a second home.
 
 ## What went wrong

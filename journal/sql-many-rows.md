@@ -35,6 +35,12 @@ Trying without the plan would have doubled the time of every large `GROUP BY`.
 Values went from bytes to text and back, each through a proxy. The engine now takes a chunk of rows as the driver's bytes. **The goal is missed.** By its profile, the session's thread and TLS each take at least as long as all of a plain `COPY`, and they take turns with the server.
 Not built: relaying the server's own `COPY`, which would run beside them. The probe would then need another connection, as it must follow the query's snapshot and precede its first row.
 
+## Loads
+
+`COPY FROM` took 28 times as long as plain, for 200,000 rows on a busy machine. The engine bound each value with its type's name, and the guard has no array for `text`, so each row was a statement.
+Values now go untyped, 4,000 rows at a time, and a field with no escape skips the patterns. Three runs then gave 4.6, 5.7 and 5.2, and the parts were not timed apart.
+**The goal of 1.5 is missed.** The server's insert, with its triggers' conditions and its list of keys, is 57% of the time, and the engine takes turns with it.
+
 ## Small batches
 
 In auto-commit mode, a combined batch of fewer than 200 is [one statement](one-statement.md). In a transaction, its savepoint now shares its round trip, so a batch of 8 is combined too. Only a transaction's first 32 are, since the server keeps track of 64 subtransactions.
