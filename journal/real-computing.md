@@ -99,3 +99,5 @@ That command with `--consent` ran three times at each of two commits, in turn, o
 
 About half of the requests fail or more, with over a third of the machine idle, so something waits or a few loops are full. It is not traced. The later commit gets about a tenth less done, which may be the cost of those fixes, and was not measured without consent.
 Two suspects, from other measurements: the barriers on shared objects take up to 24 times as long under consent, and each of four editions a second is a new version to every SQL client.
+
+[A later page](main-job-with-consent.md) has the causes and their cures.
