@@ -123,6 +123,22 @@ An independent tester (a model) recorded clients on real processes under cuts, a
 The comparison had this only as "a zone, and a machine of another" at once, and I wrongly took it that new panels close the gap.
 A cure: a signer renounces for good a panel whose holder the roots call silent and which has not asked it for a slice, and four renunciations end the reserve. Unlike *annul*, that spares a holder that is drawing. It needs the model first.
 
+## Renouncing a lost holder
+
+That cure is built, as version 3 of `leases`. The other two open finds have pages of their own: [the leader's zone](slow-fences.md) and [the laggard](bugs/large-edition-stops-a-laggard.md).
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| Who says that a holder seems lost | The roots, in the directory, once fences have passed it for 5 s or it has used up a quarter of its reserve | Receipts, which reach a signer only every 10 s. Or keep-alives on the panel's connections, which miss a frozen process. |
+| What is renounced | The holder's panels up to a number | The holder, which in a small cluster could then never have a panel again |
+| How a holder that is alive learns of it | Its panel stays in that list for as long as it is on record, and it asks for the same signers under a new number | A word from its signers, which it does not ask in calm times |
+| When a signer may | Once it has signed nothing for that holder for 5 s. So one that is drawing slices is spared. | |
+
+The model holds with it in 1.9 million states, and fails if a signer renounces while a signature runs, signs afterwards, or counts for another panel.
+In the simulation an enforcer is lost, and 10 to 40 s later another zone. All of 60 runs were acknowledged within 6 s, and none of 8 without renouncing. In 60 more, the enforcer returned and then outlived the control plane.
+
+**What it costs.** An enforcer that was cut off from all, and reaches its signers again during an outage, now stays stopped. Losses within about 10 s of each other still wait out the reserve. It was not run on real processes with two losses.
+
 ## What it costs at rest
 
 Measured once each on a crowded machine, a minute after the start, so the code was cold. Only the counts mean much.

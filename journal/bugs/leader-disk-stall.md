@@ -13,6 +13,8 @@ and fails `status` and `/health/ready`.
 **Considered.** Having the leader step down when its flush index stands still. That misses the deaf leader, and stepping down writes to the
 stalled disk.
 
+**Later.** A leader that sees a majority of the others store an entry 1 s before it now [asks one to take over](../slow-fences.md), which writes nothing. `ReplicaTest` stalls its log's thread.
+
 **Cost.** One log entry a second for each root. Commits still stop for about 8 s. The simulation has its own stand-in for Raft, so it does
 not run `Pulse`. To Raft, shunning is only the loss of messages, which the simulation does inject.
 

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,9 +36,7 @@ class RootAuditWriterTest {
     try (TestCells cells = new TestCells(dir, 2);
         RootAuditWriter writer = writer(cells)) {
       for (int silent : List.of(0, 1, 3)) {
-        URI address =
-            URI.create("//" + cells.cells.get(silent / 3).wardens().get(silent % 3).address());
-        cells.keep(new ServerSocket(address.getPort(), 10, InetAddress.getLoopbackAddress()));
+        cells.keep(serveSilently(cells, silent));
       }
       for (int warden : List.of(2, 4, 5)) {
         cells.serve(warden, new MemoryDisk());
@@ -56,6 +58,24 @@ class RootAuditWriterTest {
           .isInstanceOf(IOException.class)
           .hasMessageContaining("no cell has two wardens");
     }
+  }
+
+  private static AutoCloseable serveSilently(TestCells cells, int warden) throws IOException {
+    URI address =
+        URI.create("//" + cells.cells.get(warden / 3).wardens().get(warden % 3).address());
+    var neverAnswers =
+        ServerServiceDefinition.builder(AuditGrpc.SERVICE_NAME)
+            .addMethod(
+                AuditGrpc.getAppendMethod(), (call, headers) -> new ServerCall.Listener<>() {})
+            .build();
+    Server server =
+        GrpcTls.server(
+                new InetSocketAddress(address.getHost(), address.getPort()),
+                cells.credentials(Role.CONTROL, "w" + warden))
+            .addService(neverAnswers)
+            .build()
+            .start();
+    return server::shutdownNow;
   }
 
   private static RootAuditWriter writer(TestCells cells) {

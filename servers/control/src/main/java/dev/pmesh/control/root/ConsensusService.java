@@ -27,7 +27,8 @@ import java.util.function.Supplier;
 
 /** What a root answers to other control nodes. */
 final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
-  private static final Duration LONG_POLL = Duration.ofSeconds(1);
+  /** Well within a {@link FenceWatch}'s spell, which fails if it has heard from no majority. */
+  private static final Duration LONG_POLL = Duration.ofMillis(500);
 
   private final Supplier<Incarnation> current;
   private final Granting granting;

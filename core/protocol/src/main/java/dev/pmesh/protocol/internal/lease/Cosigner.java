@@ -129,6 +129,11 @@ public final class Cosigner {
     holder.report();
   }
 
+  /** Call it when a signature has run out. Fences otherwise hear of that with the next tick. */
+  public void signatureEnded() {
+    holder.report();
+  }
+
   /** The connection to a signer has ended, or could not be made. */
   public void lost(long signer) {
     search.lost(signer, clock.getAsLong());

@@ -27,6 +27,8 @@ public final class Holder {
   private static final Logger LOG = LoggerFactory.getLogger(Holder.class);
   private static final long FETCH_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long SLOW_DRAIN_MILLIS = 500;
+
   /** Whose grants make a lease. */
   public enum Quorum {
     ANY_WARDEN,
@@ -65,6 +67,7 @@ public final class Holder {
   private long witnessedRevision;
   private long nextFetch;
   private long piecesUntil;
+  private long drainingSince;
   private long longestSpan;
   private Fetch fetch = Fetch.DELTA;
   private @Nullable Cosigner cosigner;
@@ -234,6 +237,12 @@ public final class Holder {
   /** Rule 4: reports that nothing which the version forbids can still be delivered. */
   public void drained(long version) {
     if (version > drained && !released) {
+      long now = clock.getAsLong();
+      long millis = TimeUnit.NANOSECONDS.toMillis(now - drainingSince);
+      if (reserving && drained > 0 && millis >= SLOW_DRAIN_MILLIS) {
+        LOG.info("Transfers in flight, or a pause, held up edition {} for {} ms", version, millis);
+      }
+      drainingSince = now;
       drained = version;
       broadcast(request().build());
     }
@@ -343,6 +352,9 @@ public final class Holder {
     nextFetch = clock.getAsLong();
     if (cosigner != null) {
       cosigner.installed(before.getEdition(), policy.edition());
+    }
+    if (drained == before.getEdition()) {
+      drainingSince = clock.getAsLong();
     }
     user.drain(policy.edition());
     return true;

@@ -26,6 +26,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,9 @@ public final class PanelLinks implements Cosigner.Peers {
     Optional<SliceReply> reply =
         asker.role() == Role.SERVICE ? cosigner.answer(request) : Optional.empty();
     reply.ifPresent(signed -> PeerConnection.write(connection, signed));
+    if (reply.filter(SliceReply::hasSentNanos).isPresent()) {
+      thread.after(Duration.ofNanos(Panels.SLICE_NANOS), cosigner::signatureEnded);
+    }
     return reply.isPresent();
   }
 

@@ -1,0 +1,59 @@
+# Slow fences
+
+**Problem.** With 2,000 enforcers, 1,000 withdrawals a second had a p99 of 5.9 s. On [the whole fleet](second-fleet.md) a tightening took 480 ms at the median and 6.5 s at worst. With the roots' leader in a lost zone, an acknowledgement took [7 to 8 s](check-of-panels.md).
+
+## The benchmark measured a storm of blocks
+
+A profile of the enforcers' processes showed the audit's thread ahead of the leases'. `ConsentBenchmark`'s policy lacked the tables to which its enforcers send, so their 16,000 allowed flows a second were blocks, each stored on two disks.
+That is mended, and `--blocks` asks for such load. **It changes the benchmark, and is no gain of the product.**
+
+| Share of CPU with that storm, 500 enforcers, one profile | |
+| --- | --- |
+| Enforcers: the audit; leases; compilers; collectors | 35; 28; 8; 16% |
+| Of the leases' thread: applying the keys; the rest, mostly gRPC and TLS | 33; 67% |
+| A warden: storing and packing the audit; its leases' thread | 63; 3% |
+
+An edition of 250 keys so costs an enforcer about 0.55 ms, or 4.4 cores for 2,000 at four editions a second. Ten new JVMs also compile for their first minute: in a later profile that was 37% of their CPU.
+
+## Causes and cures
+
+They were found by reading, since the fleet's logs are gone. Each has a test that fails without it. Only their sum was timed.
+
+| Cause | Cure |
+| --- | --- |
+| After each tightening every guard asks the registry whether a key is outdated. Those 1,800 calls were not shared, and filled the roots' 256 places. Wardens' filings, which the fence waits for, needed one of the same places. | Gets of one key share the next read, and filings need no place |
+| Ratis commits nothing that the leader has not stored itself. [A stalled disk](bugs/leader-disk-stall.md) there stopped commits for up to 8 s. | A leader that stores an entry 1 s later than a majority of the others asks one of them to take over, which needs no write of its own |
+| A warden filed at once only if its enforcers had the *newest* edition, which is rare while editions follow each other. Otherwise it filed whatever it had, 100 ms after the last answer. | It files when an edition's reports are complete, even beside a filing under way. Incomplete ones wait 250 ms. |
+| A root audited a batch of choices at one warden and then at the next, and gave a silent one 3 s | Two at once, and one more for each 100 ms, also in other cells |
+| A commit on its way to a lost root waited for its deadline | The client probes that root, as it did for choices |
+| One answer acknowledged one edition, so a client whose round trips took longer than an edition never caught up after a stall | The answer names the newest fenced edition |
+
+The last is the likely cause of changes-wait-in-overload, where some withdrawals waited for minutes while later ones passed. That run was not repeated, so it is not proved.
+Nor is it known whether the fleet's leader had a stalled disk.
+
+## Figures
+
+The slowest of 1,000 withdrawals a second, while the zone of the roots' leader freezes with its warden and a third of 20 enforcers (`ConsentBenchmark --enforcers 20 --cells 0 --imported 1000 --seconds 6 --freeze-zone`). The cores were shared, and the load fell from row to row, so the last row is flattered.
+
+| Code | Three runs, s | The machine's load |
+| --- | --- | --- |
+| Before, in turn with the next | 6.0, 8.4, 6.3 | 122 to 177 |
+| With the cures above | 4.6, 6.9, 6.6 | 152 to 170 |
+| And a signer reports as soon as a signature ends, not with its next tick | 6.4, 7.3, 4.3 | 70 to 95 |
+| And a root answers a probe within 0.5 s (rounds of 5 s, traced) | 4.8, 4.6, 4.3 | 43 to 49 |
+
+I took the signers' ticks for the rest of the delay, and the third row says otherwise. A root watches a fence for 1 s, and the other roots held its probes for 1 s as well. When it lost that race it had heard from no majority, and sent the client on, perhaps to the frozen root for 2.5 s. That is read from the code, and neither of the last two changes has a test.
+In the traces, the election takes 0.8 to 1.7 s and grants end at 4 s. An enforcer that misses one renewal asks for a slice, up to 2.8 s after the loss, and that holds its signers back for 3 s. Asking a quarter of a second later, after the other warden, should spare that, and was not built.
+
+## What failed
+
+**Merging the editions that a slow holder has missed.** Commit 208ba5fa has it: a holder with two unreported updates got no third, and all of them as one when it reported.
+With 300 enforcers, run beside the code before it on the same crowded cores, the warm rounds had medians of 430 and 478 ms against 440 and 474, and p99s of 727 and 1,113 against 771 and 865.
+With 2,000 and 18 million choices on eight cores, at a machine's load of 190, it had medians of 15 s and 317 lapsed leases. Whether that was the load is not known.
+An enforcer with a thread of its own applies 3 s of editions in under 10 ms, while merging costs the slowest holder one more round trip, and fences wait for just that one. So it is gone.
+
+## What stands in the way
+
+A fence needs every enforcer, and an enforcer's thread stops with its JVM. On a tenth of the fleet, collectors' pauses had a p99 of 100 to 235 ms, and their thread ran for 2.7% of the time. So about 50 of 1,800 instances are in a pause at any moment, and each fence waits for the longest.
+It also waits for the forbidden transfers in flight, and writes there had a p99 of 2 s, as did withdrawals. An enforcer now logs each edition that it held up for 500 ms.
+So 250 ms for a tightening probably needs shorter pauses in the services. Taking reports off the roots' log would save one commit more, and was not built.
