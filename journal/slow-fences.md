@@ -17,7 +17,7 @@ An edition of 250 keys so costs an enforcer about 0.55 ms, or 4.4 cores for 2,00
 
 ## Causes and cures
 
-They were found by reading, since the fleet's logs are gone. Each has a test that fails without it. Only their sum was timed.
+They were found by reading, since the fleet's logs are gone. Each has a test that fails without it. Only their sum was timed, and the first has since also been removed at the guards.
 
 | Cause | Cure |
 | --- | --- |
@@ -44,6 +44,19 @@ The slowest of 1,000 withdrawals a second, while the zone of the roots' leader f
 
 I took the signers' ticks for the rest of the delay, and the third row says otherwise. A root watches a fence for 1 s, and the other roots held its probes for 1 s as well. When it lost that race it had heard from no majority, and sent the client on, perhaps to the frozen root for 2.5 s. That is read from the code, and neither of the last two changes has a test.
 In the traces, the election takes 0.8 to 1.7 s and grants end at 4 s. An enforcer that misses one renewal asks for a slice, up to 2.8 s after the loss, and that holds its signers back for 3 s. Asking a quarter of a second later, after the other warden, should spare that, and was not built.
+
+### With 2,000 enforcers the goal is missed
+
+Each row is one run of `ConsentBenchmark --enforcers 2000` on eight cores of a machine whose other cores were overloaded. They kept those cores full, with 4 to 6 for the enforcers.
+
+| Code | Earlier choices | Blocks a second | Each round's median, s | Its p99 | Lapsed leases | The machine's load |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 18 million | 16,000 | 44, 4.3, 3.2 | 53, 5.5, 4.7 | 1, 0, 0 | 87 to 117 |
+| Before | 600,000 | 0 | 29, 16 | 39, 23 | 1,279, 489 | 178 to 211 |
+| After | 600,000 | 0 | 25, 19, 21 | 33, 26, 28 | 1,149, 991, 1,846 | 110 to 124 |
+
+So no gain is shown there, and a loss is not ruled out. Why the runs without the storm were worse was not found. Two guesses: sparse leaves are packed again for each key, and the storm slowed the roots' audit, and so made editions rarer.
+Nothing slows editions down when enforcers fall behind. That is the next thing to try.
 
 ## What failed
 
