@@ -31,6 +31,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -258,6 +259,89 @@ class KeyLabelsTest {
     assertThat(labelOf("k:2")).isEqualTo(mesh.label("religion"));
     assertBlocked(() -> ads("MULTI; SET open:1 x; GET k:1; EXEC"));
     assertThat(ads("GET open:1")).isNull();
+  }
+
+  /** The server runs the rest of a transaction after one command has failed. */
+  @ParameterizedTest
+  @CsvSource({
+    "SET k:1 quaker, SETEX k:1 0 x; APPEND k:1 s",
+    "SET k:1 7, SET k:1 0 PX -5; INCR k:1",
+    "SET k:1 quaker, SET k:1 x EX 5 PX 5; EXPIRE k:1 9000",
+    "RPUSH k:1 quaker, PSETEX k:1 soon x; RPUSH k:1 x"
+  })
+  void aReplacementThatFailsInATransactionLowersNoLabel(String secretly, String publicly) {
+    secret(secretly);
+    open("MULTI; " + publicly + "; EXEC");
+    assertThat(labelOf("k:1")).isEqualTo(mesh.label("religion"));
+    open("MULTI; SETEX k:1 9000 1; INCR k:1; EXEC");
+    assertThat(ads("GET k:1")).isEqualTo("2");
+  }
+
+  @Test
+  void aConditionOnOneKeyLabelsTheLaterChangesOfAnother() {
+    secret("SET k:gone x; DEL k:gone");
+    open("MULTI; MSETNX k:gone x open:1 x; APPEND open:1 y; EXEC");
+    assertThat(labelOf("open:1")).isEqualTo(mesh.label("religion"));
+  }
+
+  @Test
+  void aTransactionIsNotBlockedByTheAbsenceThatItHasCaused() {
+    open("RPUSH k:jobs one; SET k:s a; HSET k:h a 1");
+    secret("DEL k:other");
+    assertThat(ads("MULTI; LPOP k:jobs; LLEN k:jobs; GETDEL k:s; GET k:s; DEL k:s; EXEC"))
+        .asInstanceOf(InstanceOfAssertFactories.LIST)
+        .containsExactly("one".getBytes(UTF_8), 0L, "a".getBytes(UTF_8), null, 0L);
+    assertThat(ads("MULTI; DEL k:h; HSET k:h b 2; EXEC")).isEqualTo(List.of(1L, 1L));
+    assertBlocked(() -> ads("MULTI; LLEN k:jobs; LLEN k:jobs; EXEC"));
+  }
+
+  @Test
+  void aCollectionTakesTheLongestTimeToLive() {
+    open("SADD k:1 a");
+    assertThat(secret("PEXPIREAT k:1 " + Long.MAX_VALUE)).isEqualTo(1L);
+    assertThat(labelOf("k:1")).isEqualTo(mesh.label("religion"));
+  }
+
+  @Test
+  void aPipelineSendsWhatABufferHadWhenItWasGiven() {
+    as(
+        "app",
+        Label.PUBLIC,
+        jedis -> {
+          byte[] buffer = "a sale".getBytes(UTF_8);
+          Pipeline pipeline = jedis.pipelined();
+          pipeline.rpush("k:1".getBytes(UTF_8), buffer);
+          Zone.current().join(mesh.label("religion"), "a later read");
+          System.arraycopy("quaker".getBytes(UTF_8), 0, buffer, 0, buffer.length);
+          pipeline.rpush("k:2".getBytes(UTF_8), buffer);
+          pipeline.sync();
+          return null;
+        });
+    assertThat(ads("LINDEX k:1 0")).isEqualTo("a sale");
+    assertThat(secret("LINDEX k:2 0")).isEqualTo("quaker");
+  }
+
+  @Test
+  void aTransactionWhoseCountIsBlockedPopsNothing() {
+    secret("SET kept:s quaker");
+    open("RPUSH open:jobs one");
+    assertBlocked(() -> ads("MULTI; LPOP open:jobs; DEL kept:s; EXEC"));
+    assertThat(ads("LLEN open:jobs")).isEqualTo(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SET k:1 100000; INCR k:1, GET k:1",
+    "SET k:1 100; APPEND k:1 000, GET k:1",
+    "SET k:1 100000, APPEND k:1 s; GET k:1",
+    "SET k:1 100000, SETRANGE k:1 0 Q; GET k:1"
+  })
+  void aPlainClientsChangeOfAStringIsSeenThoughItsLengthStays(String before, String after) {
+    open(before);
+    try (Jedis plain = site.plain()) {
+      plain.setrange("k:1", plain.strlen("k:1") - 6, "quaker");
+    }
+    assertBlocked(() -> ads(after));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.stores.Ports;
 import dev.pmesh.testkit.TestMesh;
 import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -157,6 +158,85 @@ class ServersTest {
     } finally {
       crashing.set(false);
       threads.shutdown();
+    }
+  }
+
+  /** As with plain Lettuce, which drops such commands from its buffer. */
+  @Test
+  void aCommandThatWasGivenUpInAnOutageIsNotSentAfterIt() throws Exception {
+    try (Site site = new Site(folder);
+        RedisClient lettuce = site.lettuce(app);
+        Scope request = app.enter("entry")) {
+      var connection = lettuce.connect();
+      var redis = connection.sync();
+      redis.rpush("k:jobs", "one", "two", "three");
+      redis.set("k:s", "old");
+      try (Jedis plain = site.plain()) {
+        plain.save();
+      }
+      site.server.close();
+      await().atMost(Duration.ofMinutes(1)).until(() -> !connection.isOpen());
+      var late = connection.async();
+      var before = late.set("k:s", "given up");
+      var first = late.lpop("k:jobs");
+      Thread.sleep(200); // These two are in Lettuce's buffer, and the next in the guard's.
+      var second = late.lpop("k:jobs");
+      var kept = late.incr("k:n");
+      List.of(before, first, second).forEach(command -> command.cancel(true));
+      site.server.crash();
+      assertThat(kept.get(1, TimeUnit.MINUTES)).isEqualTo(1);
+      assertThat(redis.lrange("k:jobs", 0, -1)).containsExactly("one", "two", "three");
+      assertThat(redis.get("k:s")).isEqualTo("old");
+    }
+  }
+
+  @Test
+  void anAsynchronousCommandTimesOutInAnOutage() {
+    try (Site site = new Site(folder);
+        RedisClient lettuce = site.lettuce(app);
+        Scope request = app.enter("entry")) {
+      var connection = lettuce.connect();
+      var redis = connection.async();
+      assertThat(connection.sync().incr("k:n")).isEqualTo(1);
+      connection.setTimeout(Duration.ofMillis(300));
+      site.server.close();
+      await().atMost(Duration.ofMinutes(1)).until(() -> !connection.isOpen());
+      for (var command : List.of(redis.get("k:n"), redis.incr("k:n"), redis.llen("k:l"))) {
+        assertThatThrownBy(() -> command.get(30, TimeUnit.SECONDS))
+            .hasCauseInstanceOf(RedisCommandTimeoutException.class);
+      }
+    }
+  }
+
+  @Test
+  void aFullServerStillAnswersReadsAndPops() {
+    try (Site site = new Site(folder);
+        Jedis plain = site.plain();
+        Jedis guarded = site.jedis(app).connect();
+        Scope request = app.enter("entry")) {
+      guarded.rpush("k:jobs", "one", "two");
+      guarded.set("k:n", "1");
+      plain.configSet("maxmemory", "1");
+      var pipeline = guarded.pipelined();
+      var there = pipeline.exists("k:n");
+      var counted = pipeline.incr("k:n");
+      var popped = pipeline.lpop("k:jobs");
+      pipeline.sync();
+      assertThat(there.get()).isTrue();
+      assertThatThrownBy(counted::get).hasMessageContaining("OOM");
+      assertThat(popped.get()).isEqualTo("one");
+      assertThat(guarded.get("k:n")).isEqualTo("1");
+      assertThat(guarded.lrange("k:jobs", 0, -1)).containsExactly("two");
+      try (RedisClient lettuce = site.lettuce(app)) {
+        assertThat(lettuce.connect().sync().llen("k:jobs")).isEqualTo(1);
+      }
+      try (Jedis other = site.jedis(app).connect()) {
+        var both = other.pipelined();
+        var overtaken = both.llen("k:jobs");
+        both.del("k:jobs");
+        both.sync();
+        assertThatThrownBy(overtaken::get).as("rather than 0").hasMessageContaining("OOM");
+      }
     }
   }
 

@@ -25,6 +25,7 @@ import org.springframework.cache.Cache;
 import org.springframework.data.redis.cache.RedisCacheManager;
 import org.springframework.data.redis.connection.RedisStandaloneConfiguration;
 import org.springframework.data.redis.connection.lettuce.LettuceClientConfiguration;
+import org.springframework.data.redis.core.ReactiveStringRedisTemplate;
 import org.springframework.data.redis.core.RedisCallback;
 import org.springframework.data.redis.core.StringRedisTemplate;
 
@@ -134,6 +135,42 @@ class SpringRedisTest {
     try (Scope request = mesh.enforcer("app").enter("entry")) {
       own.clear();
       await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> own.get(1) == null);
+    }
+  }
+
+  /** Whoever comes first opens the connection that the others' writes wait for. */
+  @Test
+  void writesThatWaitForAConnectionKeepTheirOwnLabels() {
+    for (String first : List.of("entry", "edit")) {
+      GuardedRedisConnectionFactory cold = factory("app");
+      Cache own = cache(cold);
+      var reactive = new ReactiveStringRedisTemplate(cold);
+      List<String> sources = List.of(first, "edit", "entry", "edit", "entry");
+      for (int i = 0; i < sources.size(); i++) {
+        try (Scope request = mesh.enforcer("app").enter(sources.get(i))) {
+          own.put(first + i, "x");
+          reactive.opsForList().rightPush("k:" + first + i, "x").subscribe();
+        }
+      }
+      for (int i = 0; i < sources.size(); i++) {
+        Label expected = sources.get(i).equals("edit") ? mesh.label("religion") : Label.PUBLIC;
+        String key = first + i;
+        try (Scope request = mesh.enforcer("app").enter("entry")) {
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .pollInSameThread()
+              .until(() -> own.get(key) != null && reactive.hasKey("k:" + key).block());
+        }
+        try (Scope request = mesh.enforcer("app").enter("entry")) {
+          assertThat(own.retrieve(key).join()).isNotNull();
+          assertThat(Zone.current().label()).as(key).isEqualTo(expected);
+        }
+        try (Scope request = mesh.enforcer("app").enter("entry")) {
+          assertThat(reactive.opsForList().range("k:" + key, 0, -1).blockLast()).isEqualTo("x");
+          assertThat(Zone.current().label()).as(key).isEqualTo(expected);
+        }
+      }
+      cold.destroy();
     }
   }
 

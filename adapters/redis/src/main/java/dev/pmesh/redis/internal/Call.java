@@ -3,6 +3,7 @@ package dev.pmesh.redis.internal;
 import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.enforcer.Zone;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ class Call {
 
   /** What goes to the server if the call needs no script. */
   byte @Nullable [][] direct;
+
+  /** Whether its caller has given up, after a timeout for example. Any thread may ask. */
+  BooleanSupplier givenUp = () -> false;
 
   private @Nullable Object outcome;
   private @Nullable Consumer<Call> listener;

@@ -1,6 +1,7 @@
 package dev.pmesh.redis.internal;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,17 +43,20 @@ final class CollectionRead {
 
   private final KeyCall call;
   private final Type type;
+  private final Consumer<Object> refused;
 
   /** The first error before EXEC, which would only say that there was one. */
   private @Nullable Object trouble;
 
-  private CollectionRead(KeyCall call, Type type) {
+  private CollectionRead(KeyCall call, Type type, Consumer<Object> refused) {
+    this.refused = refused;
     this.call = call;
     this.type = type;
   }
 
-  static void send(Dispatcher.Wire wire, KeyCall call, Type type) {
-    CollectionRead read = new CollectionRead(call, type);
+  /** Finishes the call, unless the server has refused to queue a command. */
+  static void send(Dispatcher.Wire wire, KeyCall call, Type type, Consumer<Object> refused) {
+    CollectionRead read = new CollectionRead(call, type, refused);
     byte[] key = call.arguments[1];
     wire.send(MULTI, read::queued);
     wire.send(new byte[][] {GET, Stored.noteOf(key)}, read::queued);
@@ -68,8 +72,10 @@ final class CollectionRead {
   }
 
   private void executed(Object reply) {
-    if (trouble != null || !(reply instanceof List<?> three)) {
-      call.finish(trouble == null ? reply : trouble);
+    if (trouble != null) {
+      refused.accept(trouble);
+    } else if (!(reply instanceof List<?> three)) {
+      call.finish(reply);
     } else if (three.get(1) instanceof Long size) {
       call.keys.get(0).state = Stored.stateOf(three.get(0), type.letter, size);
       call.scripted = true;

@@ -12,7 +12,9 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Sends one connection's calls in their order, on one thread at a time. The script may send a call
@@ -22,13 +24,22 @@ import java.util.function.Consumer;
 final class Dispatcher {
   private static final int BATCH = 256;
   private static final int MOST_ATTEMPTS = 100;
+  private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final byte[][] HELLO = {Reply.of("HELLO")};
+  private static final byte[][] PING = {Reply.of("PING")};
   private static final byte[][] UNWATCH = {Reply.of("UNWATCH")};
 
   /** A client's way to its server. */
   interface Wire {
-    /** Gives the reply or an exception later, on the dispatcher's thread. */
-    void send(byte[][] command, Consumer<Object> reply);
+    /**
+     * Gives the reply or an exception later, on the dispatcher's thread. It asks for the command
+     * whenever it writes that to a socket, which may be after an outage.
+     */
+    void send(Supplier<byte[][]> command, Consumer<Object> reply);
+
+    default void send(byte[][] command, Consumer<Object> reply) {
+      send(() -> command, reply);
+    }
   }
 
   private final Boundary boundary;
@@ -37,6 +48,12 @@ final class Dispatcher {
   private boolean busy;
   private boolean verified;
   private boolean watching;
+
+  /** How many calls have been sent that could change what a read finds. */
+  private long changes;
+
+  /** A server whose memory is full queues no command, so until then the script reads. */
+  private long fullUntil = System.nanoTime();
 
   Dispatcher(Boundary boundary, Wire wire) {
     this.boundary = boundary;
@@ -76,24 +93,51 @@ final class Dispatcher {
 
   private boolean goesAlone(Call call) {
     return call.direct != null
-        || (!watching && call instanceof KeyCall read && read.collection != null);
+        || (!watching
+            && call instanceof KeyCall read
+            && read.collection != null
+            && System.nanoTime() - fullUntil >= 0);
   }
 
   private void sendAlone(Call call) {
     if (call instanceof KeyCall read && read.collection != null) {
-      CollectionRead.send(wire, read, read.collection);
+      long before = changes;
+      CollectionRead.send(wire, read, read.collection, trouble -> refused(read, before, trouble));
       return;
     }
+    count(call);
     byte[][] command = requireNonNull(call.direct);
-    if (!(call instanceof KeyCall)) {
-      String name = Session.word(command[0]);
-      watching = name.equals("WATCH") || (watching && !name.equals("UNWATCH"));
+    if (call instanceof KeyCall) {
+      wire.send(() -> call.givenUp.getAsBoolean() ? PING : command, call::finish);
+      return;
     }
+    String name = Session.word(command[0]);
+    watching = name.equals("WATCH") || (watching && !name.equals("UNWATCH"));
     wire.send(command, call::finish);
   }
 
+  private void count(Call call) {
+    if (!(call instanceof KeyCall known && (known.way == Way.GET || known.way == Way.READ))) {
+      changes++;
+    }
+  }
+
+  /** The script takes the read over, unless a later change has gone ahead of it. */
+  private void refused(KeyCall read, long changesBefore, Object trouble) {
+    boolean full = Reply.fails(trouble, "OOM");
+    if (full) {
+      fullUntil = System.nanoTime() + FULL_NANOS;
+    }
+    if (full && changes == changesBefore) {
+      waiting.addFirst(read);
+      drain();
+    } else {
+      read.finish(trouble);
+    }
+  }
+
   /** Nothing else is sent until the reply has been handled. */
-  private void exchange(byte[][] command, Consumer<Object> next) {
+  private void exchange(Supplier<byte[][]> command, Consumer<Object> next) {
     busy = true;
     wire.send(
         command,
@@ -107,10 +151,10 @@ final class Dispatcher {
   private void script(byte[] mode, List<KeyCall> calls, Consumer<Object> next) {
     byte[][] command = Script.command(mode, calls);
     exchange(
-        command,
+        () -> Script.stillWanted(command, calls),
         reply -> {
           if (Reply.fails(reply, "NOSCRIPT")) {
-            exchange(Script.withText(command), next);
+            exchange(() -> Script.withText(Script.stillWanted(command, calls)), next);
           } else {
             next.accept(reply);
           }
@@ -119,7 +163,7 @@ final class Dispatcher {
 
   private void verify() {
     exchange(
-        HELLO,
+        () -> HELLO,
         hello -> {
           String cause = ServerCheck.ofHello(hello);
           if (cause != null || Reply.isTrouble(hello)) {
@@ -147,6 +191,7 @@ final class Dispatcher {
         && waiting.peekFirst() instanceof KeyCall call
         && call.fitsTheScript()) {
       batch.add(call);
+      count(call);
       waiting.removeFirst();
     }
     script(Script.PIPELINE, batch, reply -> settle(batch, reply));
@@ -209,6 +254,8 @@ final class Dispatcher {
   }
 
   private void begin(Transaction whole) {
+    count(whole);
+    whole.calls.forEach(call -> call.givenUp = whole.givenUp);
     if (whole.watched == null) {
       attempt(whole, 1);
       return;
@@ -244,9 +291,10 @@ final class Dispatcher {
 
   private void attemptWatched(Transaction whole) {
     wire.send(CollectionRead.MULTI, ignored -> {});
-    wire.send(Script.withText(Script.command(Script.ATOMIC, whole.calls)), ignored -> {});
+    byte[][] command = Script.withText(Script.command(Script.ATOMIC, whole.calls));
+    wire.send(() -> Script.stillWanted(command, whole.calls), ignored -> {});
     exchange(
-        CollectionRead.EXEC,
+        () -> CollectionRead.EXEC,
         executed -> {
           Object reply = executed instanceof List<?> one ? one.get(0) : executed;
           if (hasRun(whole, reply)) {

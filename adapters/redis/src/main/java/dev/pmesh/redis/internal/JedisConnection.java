@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Connection;
@@ -95,7 +96,8 @@ public final class JedisConnection extends Connection {
     unread.add(call);
   }
 
-  private void write(byte[][] command, Consumer<Object> reply) {
+  private void write(Supplier<byte[][]> wanted, Consumer<Object> reply) {
+    byte[][] command = wanted.get();
     CommandArguments arguments = new CommandArguments(new Raw(command[0]));
     for (int i = 1; i < command.length; i++) {
       arguments.add((Rawable) new Raw(command[i]));

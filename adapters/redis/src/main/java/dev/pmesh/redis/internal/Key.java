@@ -13,6 +13,9 @@ final class Key {
   /** A state that no key has. */
   static final byte[] UNSEEN = {'-'};
 
+  /** That of a key which its own transaction has removed, so that its absence is no news. */
+  private static final byte[] REMOVED = {'0'};
+
   enum Use {
     READ,
     /** Read, and then written. */
@@ -48,13 +51,19 @@ final class Key {
     return !Arrays.equals(state, UNSEEN);
   }
 
+  private boolean isThere() {
+    return state.length > 0 && !Arrays.equals(state, REMOVED);
+  }
+
   private void readAbsence(Zone zone) {
-    Denied.unless(store.readAbsence(zone, item.absent()));
+    if (!Arrays.equals(state, REMOVED)) {
+      Denied.unless(store.readAbsence(zone, item.absent()));
+    }
   }
 
   /** Raises a zone by all that the key's state can tell. */
   void readState(Zone zone) {
-    if (state.length > 0) {
+    if (isThere()) {
       Denied.unless(store.read(zone, item, Stored.sealOfState(state)));
     } else {
       readAbsence(zone);
@@ -72,11 +81,20 @@ final class Key {
     return ByteBuffer.wrap(stored, start, stored.length - start);
   }
 
-  /** Whether it is there, and an erased member's. */
-  boolean isErased() {
-    if (state.length == 0) {
+  /**
+   * Reads whether a delete counts it. An erased member's key counts as absent, so that to delete it
+   * tells nothing of her.
+   */
+  boolean readCounted(Zone zone) {
+    if (!isThere() || isErased()) {
+      readAbsence(zone);
       return false;
     }
+    readState(zone);
+    return true;
+  }
+
+  private boolean isErased() {
     Label own = store.open(item, ByteBuffer.wrap(state, 1, state.length - 1));
     Store.Rules rules = store.rules();
     return rules.isErased(item, rules.labelOf(item, own == null ? Label.PUBLIC : own));

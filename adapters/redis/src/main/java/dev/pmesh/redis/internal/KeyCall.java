@@ -172,6 +172,11 @@ final class KeyCall extends Call {
     return way == Way.GET || way == Way.SET;
   }
 
+  /** Whether what one of its keys has can decide what another gets. */
+  boolean crossesKeys() {
+    return way == Way.MOVE || (way == Way.SWAP && keys.size() > 1);
+  }
+
   boolean fitsTheScript() {
     return given.length <= MOST_ARGUMENTS || way == Way.DELETE;
   }
@@ -223,6 +228,10 @@ final class KeyCall extends Call {
       ask(work);
     }
     for (Key key : keys) {
+      if (way == Way.DELETE && key.isSeen()) {
+        // A transaction must not run if its reply will be blocked. No write depends on a count.
+        var unused = key.readCounted(work.subZone());
+      }
       if (key.use == Use.REPLACED || key.renewed) {
         continue;
       }
@@ -300,15 +309,10 @@ final class KeyCall extends Call {
         : counts ? (Object) Long.valueOf(Reply.text(text)) : text;
   }
 
-  /** An erased member's key counts as absent, so that to delete it tells nothing of her. */
   private long countDeleted(Zone reader) {
     long deleted = 0;
     for (Key key : keys) {
-      if (key.isErased()) {
-        key.state = Key.NOTHING;
-      }
-      key.readState(reader);
-      deleted += key.state.length > 0 ? 1 : 0;
+      deleted += key.readCounted(reader) ? 1 : 0;
     }
     return deleted;
   }

@@ -5,12 +5,14 @@ import dev.pmesh.enforcer.adapter.Agent;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.ConnectionBuilder;
 import io.lettuce.core.ConnectionEvents;
+import io.lettuce.core.RedisChannelHandler;
 import io.lettuce.core.RedisChannelWriter;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.StatefulRedisConnectionImpl;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.codec.RedisCodec;
+import io.lettuce.core.protocol.CommandExpiryWriter;
 import io.lettuce.core.protocol.ProtocolVersion;
 import io.lettuce.core.protocol.PushHandler;
 import io.lettuce.core.pubsub.PubSubEndpoint;
@@ -59,7 +61,7 @@ public final class LettuceClient extends RedisClient {
   }
 
   private static <K, V> StatefulRedisConnection<K, V> verified(StatefulRedisConnection<K, V> made) {
-    var writer = (LettuceWriter) ((StatefulRedisConnectionImpl<K, V>) made).getChannelWriter();
+    LettuceWriter writer = writerOf((StatefulRedisConnectionImpl<K, V>) made);
     // After any other failure, the first command with data is checked again.
     if (writer.verify().join() instanceof IllegalStateException unfit) {
       made.close();
@@ -71,8 +73,18 @@ public final class LettuceClient extends RedisClient {
   @Override
   protected <K, V> StatefulRedisConnectionImpl<K, V> newStatefulRedisConnection(
       RedisChannelWriter writer, PushHandler pushes, RedisCodec<K, V> codec, Duration timeout) {
-    return super.newStatefulRedisConnection(
-        new LettuceWriter(keyspaces, writer), pushes, codec, timeout);
+    RedisChannelWriter guarded = new LettuceWriter(keyspaces, writer);
+    // A connection tells its timeout only to its first writer, and commands also wait in the guard.
+    if (CommandExpiryWriter.isSupported(getOptions())) {
+      guarded = new CommandExpiryWriter(guarded, getOptions(), getResources());
+    }
+    return super.newStatefulRedisConnection(guarded, pushes, codec, timeout);
+  }
+
+  private static LettuceWriter writerOf(RedisChannelHandler<?, ?> connection) {
+    RedisChannelWriter first = connection.getChannelWriter();
+    return (LettuceWriter)
+        (first instanceof CommandExpiryWriter timed ? timed.getDelegate() : first);
   }
 
   @Override
@@ -93,7 +105,7 @@ public final class LettuceClient extends RedisClient {
       ConnectionBuilder builder,
       ConnectionEvents events,
       RedisURI uri) {
-    var writer = (LettuceWriter) builder.connection().getChannelWriter();
+    LettuceWriter writer = writerOf(builder.connection());
     ClientResources shared = getResources();
     NettyCustomizer claiming =
         new NettyCustomizer() {

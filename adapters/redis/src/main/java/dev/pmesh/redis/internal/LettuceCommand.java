@@ -20,19 +20,20 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A command of the guard's own as Lettuce sends it, and the ways between the two's forms. */
 final class LettuceCommand extends Command<byte[], byte[], Object>
     implements CompleteableCommand<Object> {
-  private final byte[][] arguments;
+  private final Supplier<byte[][]> wanted;
   private final Consumer<Object> reply;
   private final AtomicBoolean answered = new AtomicBoolean();
   private volatile @Nullable BiConsumer<? super Object, Throwable> listener;
 
-  LettuceCommand(byte[][] arguments, Consumer<Object> reply) {
-    super(type(arguments[0]), new Tree());
-    this.arguments = arguments;
+  LettuceCommand(Supplier<byte[][]> wanted, Consumer<Object> reply) {
+    super(type(wanted.get()[0]), new Tree());
+    this.wanted = wanted;
     this.reply = reply;
   }
 
@@ -42,6 +43,7 @@ final class LettuceCommand extends Command<byte[], byte[], Object>
 
   @Override
   public void encode(ByteBuf out) {
+    byte[][] arguments = wanted.get();
     writeCount(out, '*', arguments.length);
     for (byte[] argument : arguments) {
       writeCount(out, '$', argument.length);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,7 @@ final class LettuceWriter implements RedisChannelWriter {
     List<RedisCommand<?, ?, ?>> members =
         wasOpen && !session.isInTransaction() ? takeQueued() : List.of();
     if (!call.isFinished()) {
+      call.givenUp = command::isDone;
       call.whenFinished(same -> show(same, command, members));
       give(call);
     } else if (command instanceof TransactionalCommand && call.deliver() instanceof byte[]) {
@@ -182,7 +184,7 @@ final class LettuceWriter implements RedisChannelWriter {
     flush();
   }
 
-  private void send(byte[][] command, Consumer<Object> next) {
+  private void send(Supplier<byte[][]> command, Consumer<Object> next) {
     unsent.add(new LettuceCommand(command, reply -> onLoop(next, reply)));
   }
 

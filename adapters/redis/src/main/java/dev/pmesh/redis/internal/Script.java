@@ -23,6 +23,8 @@ public final class Script {
   /** Runs none. */
   static final byte[] LOOK = {'l'};
 
+  private static final int MODE = 3;
+  private static final byte PASSED_OVER = '-';
   private static final byte[] TEXT = load();
   private static final byte[] EVAL = Reply.of("EVAL");
   private static final byte[] EVALSHA = Reply.of("EVALSHA");
@@ -45,7 +47,7 @@ public final class Script {
   static byte[][] command(byte[] mode, List<KeyCall> calls) {
     List<byte[]> all = new ArrayList<>(List.of(EVALSHA, NAME, NO_KEYS, mode));
     for (KeyCall call : calls) {
-      all.add(head(call, mode == ATOMIC));
+      all.add(head(call, mode != PIPELINE));
       Collections.addAll(all, call.arguments);
     }
     return all.toArray(byte[][]::new);
@@ -57,6 +59,25 @@ public final class Script {
     whole[0] = EVAL;
     whole[1] = TEXT;
     return whole;
+  }
+
+  /**
+   * Has the script pass over the calls whose callers have given up, in a transaction all or none.
+   */
+  @SuppressWarnings("ReferenceEquality") // The modes are constants.
+  static byte[][] stillWanted(byte[][] command, List<KeyCall> calls) {
+    boolean givenUp = false;
+    int at = MODE + 1;
+    for (KeyCall call : calls) {
+      if (command[MODE] == PIPELINE || at == MODE + 1) {
+        givenUp = call.givenUp.getAsBoolean();
+      }
+      if (givenUp) {
+        command[at][0] = PASSED_OVER;
+      }
+      at += 1 + call.arguments.length;
+    }
+    return command;
   }
 
   private static byte[] head(KeyCall call, boolean atomic) {
@@ -82,11 +103,13 @@ public final class Script {
 
   /**
    * 'o' takes a key unseen, and 'r' in any state. 'c' takes it if it is as it was judged, and 'w'
-   * also if it has the seal that it is to get.
+   * also if it has the seal that it is to get. 'n' takes it once its transaction has replaced it.
    */
   private static char check(KeyCall call, Key key, boolean atomic) {
     if (key.use == Use.REPLACED) {
-      return 'o';
+      return atomic && call.way == Way.DELETE ? 'c' : 'o';
+    } else if (key.renewed && key.use == Use.CHANGED) {
+      return 'n';
     } else if (key.renewed || (key.use == Use.READ && call.way != Way.MOVE && !atomic)) {
       return 'r';
     }

@@ -45,7 +45,7 @@ public final class Stored {
     }
     ByteBuffer head = ByteBuffer.wrap(stored);
     int start = HEAD + Short.toUnsignedInt(head.getShort(2));
-    // The script cannot work out a checksum, and leaves 0 in what it has changed.
+    // The script leaves 0 in a long value that it has changed.
     int sum = head.getInt(8);
     return start <= stored.length
             && head.getInt(4) == stored.length - start

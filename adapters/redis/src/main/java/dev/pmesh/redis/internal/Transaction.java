@@ -51,7 +51,7 @@ final class Transaction extends Call {
       watched.planIn(base);
     }
     // With a command that takes data from key to key, any may reach any later one.
-    boolean shared = calls.stream().anyMatch(call -> call.way == Way.MOVE);
+    boolean shared = calls.stream().anyMatch(KeyCall::crossesKeys);
     calls.forEach(call -> call.planIn(shared ? base : base.subZone()));
   }
 
@@ -72,6 +72,9 @@ final class Transaction extends Call {
           .flatMap(call -> call.keys.stream())
           .filter(key -> key.use != Key.Use.REPLACED)
           .forEach(key -> key.readState(own));
+      calls.stream()
+          .filter(call -> call.way == Way.DELETE)
+          .forEach(call -> call.checkIn(own, reply));
       raiseTheOthers(own);
     }
     return reply;

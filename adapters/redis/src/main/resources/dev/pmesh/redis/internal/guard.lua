@@ -5,14 +5,33 @@ local SUFFIX = '\0pmesh'
 local HEAD = 12
 local SIZE_OF = {hash = 'HLEN', list = 'LLEN', set = 'SCARD', zset = 'ZCARD'}
 local EXACT = 2 ^ 53
+local UNSUMMED = '\0\0\0\0'
+local LONGEST_SUMMED = 32
+
+-- CRC-32C, four bits at a time. Lua is too slow for more than a counter's digits.
+local NIBBLES
+local function checksum(body)
+  if #body > LONGEST_SUMMED then return UNSUMMED end
+  NIBBLES = NIBBLES or {
+    0x00000000, 0x105ec76f, 0x20bd8ede, 0x30e349b1, 0x417b1dbc, 0x5125dad3, 0x61c69362, 0x7198540d,
+    0x82f63b78, 0x92a8fc17, 0xa24bb5a6, 0xb21572c9, 0xc38d26c4, 0xd3d3e1ab, 0xe330a81a, 0xf36e6f75}
+  local crc, xor, shift = -1, bit.bxor, bit.rshift
+  for at = 1, #body do
+    crc = xor(crc, body:byte(at))
+    crc = xor(shift(crc, 4), NIBBLES[crc % 16 + 1])
+    crc = xor(shift(crc, 4), NIBBLES[crc % 16 + 1])
+  end
+  return pack('>i4', bit.bnot(crc))
+end
 
 local function note_head(kind, size)
   return '\1' .. sub(kind, 1, 1) .. pack('>I4', size)
 end
 
 -- A key's state: '' if it is absent, '?' with no label, '!' if that does not fit, or '=' and
--- its seal. Then its type, and a collection's size.
-local function look(key)
+-- its seal. Then its type, and a collection's size. A string that is to be edited gets a new
+-- checksum, so its old one must fit.
+local function look(key, edited)
   local kind = call('TYPE', key).ok
   if kind == 'none' then return '', kind end
   if kind == 'string' then
@@ -22,6 +41,11 @@ local function look(key)
     local whole = #head < 256 and #head or call('STRLEN', key)
     if whole ~= HEAD + seal_size + size or format ~= 1 then return '!', kind end
     if #head < HEAD + seal_size then head = call('GETRANGE', key, 0, HEAD + seal_size) end
+    if edited and size <= LONGEST_SUMMED then
+      local sum = sub(head, HEAD - 3, HEAD)
+      local stored = #head == whole and head or call('GET', key)
+      if sum ~= UNSUMMED and sum ~= checksum(sub(stored, whole - size + 1)) then return '!', kind end
+    end
     return '=' .. sub(head, HEAD + 1, HEAD + seal_size), kind
   end
   local note = SIZE_OF[kind] and call('GET', key .. SUFFIX)
@@ -38,7 +62,7 @@ end
 -- A string's value and checksum.
 local function unwrap(key, state)
   local stored = call('GET', key)
-  if #state < 2 then return stored, '\0\0\0\0' end
+  if #state < 2 then return stored, UNSUMMED end
   return sub(stored, HEAD + #state), sub(stored, HEAD - 3, HEAD)
 end
 
@@ -47,7 +71,7 @@ local function relabel(key, seal)
   if SIZE_OF[kind] then
     local note = note_head(kind, call(SIZE_OF[kind], key)) .. seal
     local ends = call('PEXPIRETIME', key)
-    if ends > 0 then
+    if ends > 0 and ends < EXACT then
       call('SET', key .. SUFFIX, note, 'PXAT', ends)
     else
       call('SET', key .. SUFFIX, note)
@@ -83,15 +107,19 @@ local function run(op)
     end
     return 0
   elseif way == 'e' and (key.kind == 'string' or key.kind == 'none') then
-    if key.kind == 'string' then call('SET', key.name, (unwrap(key.name, key.state)), 'KEEPTTL') end
+    if key.kind == 'string' then
+      local bare = pcall('SET', key.name, (unwrap(key.name, key.state)), 'KEEPTTL')
+      if failed(bare) then return bare end
+    end
     local reply = pcall(unpack(ARGV, first, last))
     local body = call('GET', key.name)
-    if body then wrap(key.name, key.seal, '\0\0\0\0', body) end
+    if body then wrap(key.name, key.seal, checksum(body), body) end
     return inexact(reply) and body or reply
   end
   -- Should the server refuse a later step, no data is left under a label that is too low.
   if way == 'c' and key.size and sub(key.state, 2) ~= key.seal then
-    call('SET', key.name .. SUFFIX, note_head(key.kind, key.size) .. key.seal, 'KEEPTTL')
+    local raised = pcall('SET', key.name .. SUFFIX, note_head(key.kind, key.size) .. key.seal, 'KEEPTTL')
+    if failed(raised) then return raised end
   end
   local reply = pcall(unpack(ARGV, first, last))
   if way == 'r' or way == 'v' or failed(reply) then return reply end
@@ -112,17 +140,36 @@ end
 
 -- Looks at an operation's keys, and says whether the client has judged what they have now.
 local function expected(op)
+  if op.way == '-' then return true end
   local all = true
   for _, key in ipairs(op.keys) do
     local check = key.check
     if check ~= 'o' then
       local state
-      state, key.kind, key.size = look(key.name)
+      state, key.kind, key.size = look(key.name, op.way == 'e')
       key.state = state
-      all = all and (check == 'r' or state == key.judged or (check == 'w' and sub(state, 2) == key.seal))
+      all = all and (check == 'r' or check == 'n' or state == key.judged or (check == 'w' and sub(state, 2) == key.seal))
     end
   end
   return all
+end
+
+-- The keys that a transaction's earlier commands have told of or replaced, and the latter alone.
+local told, replaced = {}, {}
+
+-- The state of a key that the transaction itself has removed is '0', which tells nothing new.
+local function run_in_transaction(op)
+  if op.keys[1].check == 'n' and not replaced[op.keys[1].name] then
+    return redis.error_reply('ERR an earlier command of the transaction failed to replace this key')
+  end
+  local reply = run(op)
+  for _, key in ipairs(op.keys) do
+    if key.state == '' and told[key.name] then key.state = '0' end
+    local replaces = (key.check == 'o' or op.way == 'x') and not failed(reply)
+    replaced[key.name] = replaced[key.name] or replaces
+    told[key.name] = told[key.name] or replaces or key.check ~= 'o'
+  end
+  return reply
 end
 
 local ops, at = {}, 2
@@ -148,7 +195,7 @@ end
 local answer = {0}
 for i, op in ipairs(ops) do
   going = (expected(op) or mode == 'a') and going
-  local entry = {going and run(op)}
+  local entry = {going and op.way ~= '-' and (mode == 'a' and run_in_transaction or run)(op)}
   for k, key in ipairs(op.keys) do entry[k + 1] = key.state end
   answer[i + 1] = entry
   if going then answer[1] = i end
