@@ -13,6 +13,7 @@ import java.net.URL;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
@@ -59,14 +61,16 @@ public final class S3Admin {
       return tally;
     }
     // Some servers lose their place in a listing if its last key is deleted meanwhile.
+    List<ObjectVersion> hers = new ArrayList<>();
     List<Runnable> deletes = new ArrayList<>();
     for (ListObjectVersionsResponse page :
         s3.listObjectVersionsPaginator(it -> it.bucket(bucket))) {
       for (var version : page.versions()) {
         Sweep.Finding finding = judge(sweep, bucket, version.key(), version.versionId());
-        tally = tally.plus(Sweep.Tally.of(finding));
         if (finding == Sweep.Finding.ERASED) {
-          deletes.add(() -> delete(bucket, version.key(), version.versionId()));
+          hers.add(version);
+        } else {
+          tally = tally.plus(Sweep.Tally.of(finding));
         }
       }
       page.deleteMarkers().stream()
@@ -84,6 +88,11 @@ public final class S3Admin {
                     it -> it.bucket(bucket).key(upload.key()).uploadId(upload.uploadId())));
       }
     }
+    for (ObjectVersion version : hers) {
+      tally =
+          tally.plus(
+              Sweep.Tally.of(deleteIfStillHers(sweep, bucket, version.key(), version.versionId())));
+    }
     deletes.forEach(Runnable::run);
     return tally;
   }
@@ -92,7 +101,7 @@ public final class S3Admin {
     return sweep.judge(ObjectItem.of(key, ObjectItem.ANY_SIZE, null), null);
   }
 
-  private Sweep.Finding judge(Sweep sweep, String bucket, String key, String version) {
+  private Sweep.Finding judge(Sweep sweep, String bucket, String key, @Nullable String version) {
     Sweep.Finding finding = byKey(sweep, key);
     boolean keyTells =
         policy
@@ -107,7 +116,18 @@ public final class S3Admin {
             .orElse(Sweep.Finding.KEPT);
   }
 
-  /** Empty if it has gone since it was listed. */
+  /** With no versioning, another's object may have taken the key since it was listed. */
+  private Sweep.Finding deleteIfStillHers(
+      Sweep sweep, String bucket, String key, @Nullable String version) {
+    boolean replaceable = version == null || version.equals("null");
+    Sweep.Finding now = replaceable ? judge(sweep, bucket, key, version) : Sweep.Finding.ERASED;
+    if (now == Sweep.Finding.ERASED) {
+      delete(bucket, key, version);
+    }
+    return now;
+  }
+
+  /** Empty if it has gone since it was listed. One that needs its writer's key shows no seal. */
   private Optional<Labelled> look(String bucket, String key, @Nullable String version) {
     try {
       HeadObjectResponse head = s3.headObject(it -> it.bucket(bucket).key(key).versionId(version));
@@ -115,12 +135,14 @@ public final class S3Admin {
     } catch (S3Exception e) {
       if (e.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
         return Optional.empty();
+      } else if (e.statusCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
+        return Optional.of(Labelled.of(key, Map.of(), null));
       }
       throw e;
     }
   }
 
-  private void delete(String bucket, String key, String version) {
+  private void delete(String bucket, String key, @Nullable String version) {
     s3.deleteObject(it -> it.bucket(bucket).key(key).versionId(version));
   }
 

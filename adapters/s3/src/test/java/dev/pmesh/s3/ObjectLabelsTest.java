@@ -15,6 +15,7 @@ import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.enforcer.adapter.Sweep;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
+import dev.pmesh.s3.internal.OwnHttp;
 import dev.pmesh.testkit.TestMesh;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.io.ByteArrayInputStream;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -40,16 +42,25 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
 import software.amazon.awssdk.core.async.AsyncResponseTransformer;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectCannedACL;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** What the contracts leave out: all that S3 adds to keys and values. */
 @Timeout(120)
@@ -65,6 +76,7 @@ class ObjectLabelsTest {
         ads: {kind: service, purposes: [ads]}
         "table:s3/docs": {kind: table, carrier: true}
         "table:s3/history": {kind: table, carrier: true}
+        "table:s3/latest": {kind: table, carrier: true}
         "table:s3/photos": {kind: table, carrier: true}
         "table:s3/tagged": {kind: table, carrier: true}
         "file:%s/*": {kind: sink, purposes: [matchmaking], stateless: true}
@@ -74,6 +86,8 @@ class ObjectLabelsTest {
       subjects: {"table:s3/photos": part2, "table:s3/tagged": member}
       """;
   private static final String DOCS = "docs";
+  private static final byte[] KEY = "k".repeat(32).getBytes(UTF_8);
+  private static final byte[] WRONG_KEY = "w".repeat(32).getBytes(UTF_8);
 
   @TempDir static Path files;
 
@@ -87,7 +101,7 @@ class ObjectLabelsTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
-    site = new Site(folder, DOCS, "history", "photos", "tagged");
+    site = new Site(folder, DOCS, "history", "latest", "photos", "tagged");
     mesh = TestMesh.start(POLICY.formatted(files));
     exits = Exits.guard(mesh.enforcer("app").gate());
     app = site.blocking(mesh.enforcer("app"));
@@ -195,6 +209,213 @@ class ObjectLabelsTest {
             });
       }
     }
+  }
+
+  @Test
+  void anyErrorThatTellsOfAnObjectHasItsLabel() throws Exception {
+    secret(
+        () -> {
+          put(DOCS, "unparted", "quaker");
+          putLocked(DOCS, "locked");
+        });
+    List<ThrowingCallable> probes =
+        List.of(
+            () -> app.headObject(it -> it.bucket(DOCS).key("locked")),
+            () -> get(app, DOCS, "locked"),
+            () -> copy(app, "locked", "unlocked"),
+            () ->
+                app.getObject(
+                    it ->
+                        it.bucket(DOCS)
+                            .key("locked")
+                            .sseCustomerAlgorithm("AES256")
+                            .sseCustomerKey(base64(WRONG_KEY))
+                            .sseCustomerKeyMD5(base64(Md5Utils.computeMD5Hash(WRONG_KEY)))),
+            () -> app.getObject(it -> it.bucket(DOCS).key("unparted").ifMatch("x").partNumber(9)),
+            () -> app.getObject(it -> it.bucket(DOCS).key("unparted").range("bytes=9-1")));
+    List<String> unlabelled = new ArrayList<>();
+    for (ThrowingCallable probe : probes) {
+      open(
+          () -> {
+            Throwable thrown = catchThrowable(probe);
+            if (!Zone.current().label().covers(mesh.label("religion"))) {
+              unlabelled.add(probes.indexOf(probe) + ": " + thrown);
+            }
+          });
+    }
+    assertThat(unlabelled).isEmpty();
+    advertising(
+        () ->
+            assertThatThrownBy(() -> get(ads, DOCS, "never"))
+                .isInstanceOf(NoSuchKeyException.class));
+  }
+
+  /** With a key of the client's own, so that not even its metadata can be read without that. */
+  private static void putLocked(String bucket, String key) {
+    app.putObject(
+        it ->
+            it.bucket(bucket)
+                .key(key)
+                .sseCustomerAlgorithm("AES256")
+                .sseCustomerKey(base64(KEY))
+                .sseCustomerKeyMD5(base64(Md5Utils.computeMD5Hash(KEY))),
+        RequestBody.fromString("quaker"));
+  }
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  @Test
+  void onlyAPublicObjectMayBeOpenedToOthers() throws Exception {
+    Path file = files.resolve("shared");
+    secret(() -> Files.writeString(file, "quaker"));
+    secret(() -> put(DOCS, "private", "quaker"));
+    var all = ObjectCannedACL.PUBLIC_READ;
+    RequestBody body = RequestBody.fromString("x");
+    secret(
+        () -> {
+          assertBlocked(() -> app.putObject(it -> it.bucket(DOCS).key("shared").acl(all), body));
+          assertBlocked(
+              () -> app.putObject(it -> it.bucket(DOCS).key("shared").grantRead("id=1"), body));
+          assertBlocked(
+              () -> app.createMultipartUpload(it -> it.bucket(DOCS).key("shared").acl(all)));
+          app.putObject(it -> it.bucket(DOCS).key("owned").acl("bucket-owner-full-control"), body);
+        });
+    List<ThrowingCallable> attempts =
+        List.of(
+            () -> app.putObject(it -> it.bucket(DOCS).key("shared").acl(all), file),
+            () -> app.putObject(it -> it.bucket("photos").key("of/9/a").acl(all), body),
+            () ->
+                app.copyObject(
+                    it ->
+                        it.sourceBucket(DOCS)
+                            .sourceKey("private")
+                            .destinationBucket(DOCS)
+                            .destinationKey("shared")
+                            .acl(all)));
+    for (ThrowingCallable attempt : attempts) {
+      open(() -> assertBlocked(attempt));
+    }
+    assertAbsent("shared");
+    open(
+        () -> {
+          assertThatThrownBy(() -> app.createBucket(it -> it.bucket(DOCS).acl("public-read")))
+              .isInstanceOf(RefusedException.class);
+          app.putObject(it -> it.bucket(DOCS).key("shared").acl(all), body);
+        });
+    assertHas("shared", "x");
+  }
+
+  @Test
+  void aSourceThatIsReplacedAfterItsCheckIsNotCopied() throws Exception {
+    var replacing =
+        new ExecutionInterceptor() {
+          @Override
+          public void beforeExecution(Context.BeforeExecution call, ExecutionAttributes all) {
+            if (call.request() instanceof CopyObjectRequest
+                || call.request() instanceof UploadPartCopyRequest) {
+              try (Scope request = mesh.enforcer("app").enter("entry", mesh.label("religion"))) {
+                put(DOCS, "raced", "quaker");
+              }
+            }
+          }
+        };
+    var builder =
+        site.here(S3Client.builder())
+            .overrideConfiguration(it -> it.addExecutionInterceptor(replacing));
+    try (S3Client slow = GuardedS3.client(mesh.enforcer("app"), builder)) {
+      open(
+          () -> {
+            put(DOCS, "raced", "a sale");
+            assertThatThrownBy(() -> copy(slow, "raced", "raced2")).isInstanceOf(S3Exception.class);
+          });
+      assertAbsent("raced2");
+      open(
+          () -> {
+            put(DOCS, "raced", "a sale");
+            String id = slow.createMultipartUpload(it -> it.bucket(DOCS).key("raced2")).uploadId();
+            assertThatThrownBy(
+                    () ->
+                        slow.uploadPartCopy(
+                            it ->
+                                it.sourceBucket(DOCS)
+                                    .sourceKey("raced")
+                                    .destinationBucket(DOCS)
+                                    .destinationKey("raced2")
+                                    .uploadId(id)
+                                    .partNumber(1)))
+                .isInstanceOf(S3Exception.class);
+          });
+    }
+  }
+
+  @Test
+  void aRequestMayReadOnWhileItsBytesAreUploaded() throws Exception {
+    open(
+        () -> {
+          var body = AsyncRequestBody.fromBytes(new byte[4 << 20]);
+          var stored = async.putObject(it -> it.bucket(DOCS).key("meanwhile"), body);
+          Zone.current().join(mesh.label("religion"), "its next read");
+          await(stored);
+        });
+    assertThat(get(plain, DOCS, "meanwhile")).hasSize(4 << 20);
+  }
+
+  @Test
+  void theSdksOwnCopyInPartsKeepsItsLabel() throws Exception {
+    secret(() -> put(DOCS, "big", "q".repeat(11 << 20)));
+    try (S3AsyncClient parts =
+        GuardedS3.asyncClient(
+            mesh.enforcer("app"), site.here(S3AsyncClient.builder()).multipartEnabled(true))) {
+      open(
+          () ->
+              await(
+                  parts.copyObject(
+                      it ->
+                          it.sourceBucket(DOCS)
+                              .sourceKey("big")
+                              .destinationBucket(DOCS)
+                              .destinationKey("big2"))));
+    }
+    open(
+        () -> {
+          assertThat(app.headObject(it -> it.bucket(DOCS).key("big2")).contentLength())
+              .isEqualTo(11 << 20);
+          assertThat(Zone.current().label()).isEqualTo(mesh.label("religion"));
+        });
+  }
+
+  @Test
+  void anErasurePassesOverWhatItCannotReadAndWhatIsNoLongerHers() throws Exception {
+    Label city = mesh.label("city");
+    as(
+        "app",
+        city.about(mesh.enforcer("app").consent().of(80).subjects()),
+        () -> List.of("a", "b").forEach(key -> put("latest", key, "hers")));
+    mesh.erase(80);
+    var replacing =
+        new ExecutionInterceptor() {
+          @Override
+          public void beforeExecution(Context.BeforeExecution call, ExecutionAttributes all) {
+            if (call.request() instanceof ListMultipartUploadsRequest) {
+              try (Scope request = mesh.enforcer("app").enter("entry")) {
+                put("latest", "b", "newer");
+              }
+            }
+          }
+        };
+    open(() -> putLocked("latest", "c"));
+    try (S3Client slow =
+        site.here(S3Client.builder())
+            .httpClientBuilder(new OwnHttp(Apache5HttpClient.builder()))
+            .overrideConfiguration(it -> it.addExecutionInterceptor(replacing))
+            .build()) {
+      assertThat(new S3Admin(mesh.policy(), slow).erase("latest")).isEqualTo(new Sweep.Tally(1, 1));
+    }
+    assertThat(plain.listObjectsV2(it -> it.bucket("latest")).contents())
+        .extracting(S3Object::key)
+        .containsExactly("b", "c");
   }
 
   @Test

@@ -6,11 +6,14 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.reactivestreams.Publisher;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
@@ -20,6 +23,7 @@ import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Request;
+import software.amazon.awssdk.utils.BinaryUtils;
 
 /**
  * The asynchronous client, for one call of the application's. Its bodies and transformers run on
@@ -61,6 +65,19 @@ final class Asynchronous implements Transport {
   public <R> CompletableFuture<R> upload(
       S3Request request, Object body, Upload watch, Class<R> response) {
     AsyncRequestBody given = (AsyncRequestBody) body;
+    if (given.body().equals(AsyncRequestBody.BodyType.BYTES.getName())) {
+      // Its caller goes on meanwhile, and what that reads next cannot get into a copy.
+      List<ByteBuffer> copies = new ArrayList<>();
+      Consumer<ByteBuffer> copy = piece -> copies.add(BinaryUtils.immutableCopyOfRemaining(piece));
+      return given
+          .subscribe(copy)
+          .thenCompose(
+              copied -> {
+                watch.check();
+                var own = AsyncRequestBody.fromByteBuffersUnsafe(copies.toArray(ByteBuffer[]::new));
+                return call(request, AsyncRequestBody.class, like(given, own), response);
+              });
+    }
     Supplier<@Nullable CompletableFuture<? extends Throwable>> check =
         () -> {
           try {
@@ -70,24 +87,29 @@ final class Asynchronous implements Transport {
             return CompletableFuture.completedFuture(outgrown);
           }
         };
-    AsyncRequestBody watched =
-        new AsyncRequestBody() {
-          @Override
-          public Optional<Long> contentLength() {
-            return given.contentLength();
-          }
+    Publisher<ByteBuffer> watched =
+        sdk -> in(watch.zone, () -> given.subscribe(new Checked(watch.zone, sdk, check)));
+    return call(request, AsyncRequestBody.class, like(given, watched), response);
+  }
 
-          @Override
-          public String contentType() {
-            return given.contentType();
-          }
+  /** A body with the length and type of another. */
+  private static AsyncRequestBody like(AsyncRequestBody given, Publisher<ByteBuffer> content) {
+    return new AsyncRequestBody() {
+      @Override
+      public Optional<Long> contentLength() {
+        return given.contentLength();
+      }
 
-          @Override
-          public void subscribe(Subscriber<? super ByteBuffer> sdk) {
-            in(watch.zone, () -> given.subscribe(new Checked(watch.zone, sdk, check)));
-          }
-        };
-    return call(request, AsyncRequestBody.class, watched, response);
+      @Override
+      public String contentType() {
+        return given.contentType();
+      }
+
+      @Override
+      public void subscribe(Subscriber<? super ByteBuffer> sdk) {
+        content.subscribe(sdk);
+      }
+    };
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.adapter.Item;
 import dev.pmesh.enforcer.adapter.Store;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
@@ -55,13 +56,13 @@ record Bucket(Zone zone, Transport transport, String name, Store store) {
   CompletableFuture<Object> get(GetObjectRequest request, Object transformer) {
     ask(request.key());
     Download checks = new Download(zone, store, request.key());
-    return explained(
+    return explainedRead(
         transport.download(request, transformer, checks), request.key(), request.versionId());
   }
 
   CompletableFuture<HeadObjectResponse> head(HeadObjectRequest request) {
     ask(request.key());
-    return explained(
+    return explainedRead(
             transport.send(request, HeadObjectResponse.class), request.key(), request.versionId())
         .thenApply(response -> read(request, response));
   }
@@ -105,12 +106,26 @@ record Bucket(Zone zone, Transport transport, String name, Store store) {
   /** The same outcome, once the zone has the label of what an error tells. */
   <R> CompletableFuture<R> explained(
       CompletableFuture<R> sent, @Nullable String key, @Nullable String version) {
+    return explained(sent, key, version, MISFITS::contains);
+  }
+
+  /** Servers differ in how they refuse to read an object that is there, as with a wrong key. */
+  <R> CompletableFuture<R> explainedRead(
+      CompletableFuture<R> sent, String key, @Nullable String version) {
+    return explained(sent, key, version, status -> status < 500 && status != 404 && status != 405);
+  }
+
+  private <R> CompletableFuture<R> explained(
+      CompletableFuture<R> sent,
+      @Nullable String key,
+      @Nullable String version,
+      IntPredicate misfit) {
     return sent.exceptionallyCompose(
         failure -> {
           Throwable cause = Stages.cause(failure);
           CompletableFuture<@Nullable Void> read = completedFuture(null);
           if (cause instanceof S3Exception error) {
-            if (key != null && MISFITS.contains(error.statusCode())) {
+            if (key != null && misfit.test(error.statusCode())) {
               read = look(key, version);
             } else {
               readError(error, key, false);

@@ -55,6 +55,8 @@ record Call(Zone zone, ListedStores buckets, Transport transport) {
       case "createBucket", "putBucketVersioning", "listBuckets" -> {
         if (!Label.PUBLIC.covers(zone.label())) {
           throw Bucket.untraceable(zone, name + " by a request that holds data");
+        } else if (Writes.letsOthersIn(request)) {
+          throw Bucket.untraceable(zone, name + " with an ACL");
         }
         yield name.equals("listBuckets")
             ? transport.send(request, Object.class)

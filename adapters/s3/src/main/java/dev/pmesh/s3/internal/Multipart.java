@@ -45,8 +45,7 @@ record Multipart(Writes writes) {
     ObjectItem item =
         Writes.item(key, ObjectItem.ANY_SIZE, request.metadata())
             .expiring(request.tagging() != null);
-    Store.Write write =
-        bucket.store().prepare(bucket.zone(), bucket.zone().label(), item).orThrow();
+    Store.Write write = writes.prepare(request, bucket.zone().label(), item);
     var metadata = Labelled.with(request.metadata(), ObjectItem.ANY_SIZE, write.seal(item));
     String member = Labelled.find(metadata, ObjectItem.MEMBER);
     return send(

@@ -6,8 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.adapter.Item;
+import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.policy.Label;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,12 @@ import software.amazon.awssdk.services.s3.model.TaggingDirective;
 record Writes(Call call, Bucket bucket) {
   private static final String OUTGROWN =
       "an upload has the label that its request had at the start: read its data before that";
+  private static final String SHARED =
+      "an ACL lets others read with no check, so only a public object of no member's may have one";
+  private static final Set<String> OWNERS_ONLY =
+      Set.of("private", "bucket-owner-read", "bucket-owner-full-control");
+  private static final List<String> GRANTS =
+      List.of("GrantFullControl", "GrantRead", "GrantReadACP", "GrantWrite", "GrantWriteACP");
 
   CompletableFuture<PutObjectResponse> put(PutObjectRequest request, Object body) {
     if (request.writeOffsetBytes() != null) {
@@ -44,7 +53,7 @@ record Writes(Call call, Bucket bucket) {
                     PutObjectResponse.class,
                     label ->
                         request.toBuilder()
-                            .metadata(sealed(label, item, size, request.metadata()))
+                            .metadata(sealed(request, label, item, size, request.metadata()))
                             .build()));
   }
 
@@ -99,9 +108,26 @@ record Writes(Call call, Bucket bucket) {
   }
 
   private Map<String, String> sealed(
-      Label label, ObjectItem item, long size, Map<String, String> metadata) {
-    byte[] seal = bucket.store().prepare(bucket.zone(), label, item).orThrow().seal(item);
-    return Labelled.with(metadata, size, seal);
+      S3Request request, Label label, ObjectItem item, long size, Map<String, String> metadata) {
+    return Labelled.with(metadata, size, prepare(request, label, item).seal(item));
+  }
+
+  /** Checks a request that makes an object. Those whom its ACL lets in read with no check. */
+  Store.Write prepare(S3Request request, Label label, ObjectItem item) {
+    Store store = bucket.store();
+    if (letsOthersIn(request) && !Label.PUBLIC.covers(store.rules().labelOf(item, label))) {
+      throw store.reject(Item.of(null, null), SHARED).await();
+    }
+    return store.prepare(bucket.zone(), label, item).orThrow();
+  }
+
+  static boolean letsOthersIn(S3Request request) {
+    return request
+            .getValueForField("ACL", String.class)
+            .filter(acl -> !OWNERS_ONLY.contains(acl))
+            .isPresent()
+        || GRANTS.stream()
+            .anyMatch(name -> request.getValueForField(name, String.class).isPresent());
   }
 
   /** The source is read into the zone, and the server copies only what was read. */
@@ -140,7 +166,7 @@ record Writes(Call call, Bucket bucket) {
       HeadObjectRequest source, String key, S3Request request, Class<R> response) {
     CompletableFuture<R> sent = bucket.transport().send(request, response);
     Bucket from = call.bucket(source.bucket());
-    return bucket.explained(from.explained(sent, source.key(), source.versionId()), key, null);
+    return bucket.explained(from.explainedRead(sent, source.key(), source.versionId()), key, null);
   }
 
   @SuppressWarnings("deprecation") // A copy takes the header Expires in no other form.
@@ -164,7 +190,7 @@ record Writes(Call call, Bucket bucket) {
     long size = found.contentLength();
     ObjectItem item = item(key, size, metadata).expiring(tagged);
     return copy.metadataDirective(MetadataDirective.REPLACE)
-        .metadata(sealed(bucket.zone().label(), item, size, metadata))
+        .metadata(sealed(request, bucket.zone().label(), item, size, metadata))
         .build();
   }
 }
