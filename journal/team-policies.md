@@ -24,6 +24,7 @@ The text is written anew from each file's tree, since splicing lines fails on in
 | Edits, reasons, flows gained, and the rules that they rest on | Chosen, as `Gist`. |
 
 The rules that count are all categories of the owners who are asked, those that the edits name, their ancestors, whatever names one of those, the entries and sources of every place that is edited or gains a flow, and `consent`.
+[An edit of `consent` or of an observer](bugs/approval-outlived-its-safeguard.md) rests on more.
 That errs towards asking again: an owner's other category counts even if the change has nothing to do with it. A kind of rule that `Gist` does not know counts whole.
 
 **Used once.** Open, apply, close: the gist is then as it was, and the old approval would open it again. So the ledger keeps the names of the rules that an approved change edits, and drops the approval at any commit that edits one.

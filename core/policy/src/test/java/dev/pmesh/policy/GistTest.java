@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -181,6 +183,48 @@ class GistTest {
 
   private static boolean allows(Policy policy, String one, String other, String place) {
     return policy.destination(place).check(policy.label(List.of(one, other))) == Verdict.ALLOW;
+  }
+
+  @Test
+  void anApprovalThatBringsInConsentRestsOnEverySubject() {
+    UnaryOperator<String> toAds = text -> text.replace("allow: [match]", "allow: [match, ads]");
+    UnaryOperator<String> nobodys = text -> text.replace("people: id", "people: none");
+
+    assertThat(holdsAfterAFreeChange(toAds, nobodys)).isTrue();
+    assertThat(holdsAfterAFreeChange(toAds.andThen(it -> it + "consent: {ads: opt_in}"), nobodys))
+        .isFalse();
+  }
+
+  @Test
+  void anApprovalToObserveRestsOnEachSinkThatStillBlocks() {
+    UnaryOperator<String> observe =
+        text -> text.replace("purposes: [match]}", "purposes: [match], observe: true}");
+
+    assertThat(holdsAfterAFreeChange(observe, text -> text.replaceAll(".*archive.*", ""))).isTrue();
+    assertThat(holdsAfterAFreeChange(observe, text -> text.replaceAll(".*net:.*", ""))).isFalse();
+  }
+
+  /** The change between needs nobody, as long as the approved one is not in force. */
+  private static boolean holdsAfterAFreeChange(
+      Function<String, String> approved, UnaryOperator<String> between) {
+    String text =
+        """
+        purposes: [match, ads]
+        categories: {faith: {owner: privacy, allow: [match]}}
+        destinations:
+          ranker: {kind: service, purposes: [match]}
+          "net:ads.example:443": {kind: sink, purposes: [ads]}
+          people: {kind: table, carrier: true}
+          archive: {kind: table, carrier: true}
+        sources: {people: [faith]}
+        subjects: {people: id}
+        """;
+    Policy first = Policy.EMPTY.next(text);
+    Policy second = first.next(between.apply(text));
+    assertThat(Approvals.required(first, second)).isEmpty();
+    assertThat(Approvals.required(first, first.next(approved.apply(text)))).containsKey("privacy");
+    return Gist.of(first, first.next(approved.apply(text)))
+        .equals(Gist.of(second, second.next(approved.apply(between.apply(text)))));
   }
 
   @Test

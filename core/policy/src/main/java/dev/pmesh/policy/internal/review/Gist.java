@@ -2,6 +2,7 @@ package dev.pmesh.policy.internal.review;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
@@ -72,6 +73,12 @@ public record Gist(String digest, List<String> rules) {
 
     private final Set<String> prefixes = new HashSet<>();
 
+    /** Until consent is in use, anybody may change who is taken to be a place's member. */
+    private boolean editsConsent;
+
+    /** Until a service observes, anybody may remove an entry, which then no longer blocks it. */
+    private boolean editsAnObserver;
+
     Reader(Rules was, Rules is, Diff diff) {
       this.was = was;
       this.is = is;
@@ -133,6 +140,9 @@ public record Gist(String digest, List<String> rules) {
 
     private void note(String name, Rule rule) {
       categories.addAll(categoriesOf(name, rule));
+      editsConsent |= rule instanceof Rule.Consent;
+      editsAnObserver |=
+          rule instanceof Rule.Place place && place.observe() && place.kind() == Kind.SERVICE;
       if (rule instanceof Rule.Release release) {
         notePlace(name);
         release.by().forEach(this::notePlace);
@@ -158,6 +168,10 @@ public record Gist(String digest, List<String> rules) {
           || rule instanceof Rule.Exempt) {
         // Each stands alone, and reasons speak of the purposes that may yet be added.
         return false;
+      }
+      if ((editsConsent && rule instanceof Rule.Subject)
+          || (editsAnObserver && rule instanceof Rule.Place place && !place.kind().isStore())) {
+        return true;
       }
       if (isOfAPlace(rule)) {
         String stem = stem(name);
