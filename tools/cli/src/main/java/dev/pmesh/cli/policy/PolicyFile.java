@@ -1,21 +1,25 @@
 package dev.pmesh.cli.policy;
 
-import com.google.common.collect.Streams;
 import dev.pmesh.cli.TextFile;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
 import dev.pmesh.policy.PolicyParts;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A policy's file or folder, read once, so that each command reports a problem in the same way. */
@@ -41,7 +45,11 @@ public final class PolicyFile {
     long length = 0;
     for (Path part : partsIn(path)) {
       String text = TextFile.read(path.resolve(part), Policy.MAX_TEXT_LENGTH);
-      texts.put(part.toString(), text);
+      String name = part.toString();
+      // Two names read alike if the locale cannot spell them.
+      for (int copy = 2; texts.putIfAbsent(name, text) != null; copy++) {
+        name = part + " (" + copy + ")";
+      }
       length += text.length();
       if (length > Policy.MAX_TEXT_LENGTH) {
         throw new IOException(path + ": has over " + Policy.MAX_TEXT_LENGTH + " characters");
@@ -59,16 +67,46 @@ public final class PolicyFile {
   }
 
   /** Hidden files are editors' copies, or the versions that Kubernetes keeps beside a ConfigMap. */
-  private static List<Path> partsIn(Path folder) throws IOException {
-    try (Stream<Path> all = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      return all.filter(file -> !Files.isDirectory(file))
-          .map(folder::relativize)
-          .filter(file -> PART.matcher(file.toString()).matches())
-          .filter(file -> Streams.stream(file).noneMatch(name -> name.toString().startsWith(".")))
-          .toList();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+  private static SortedSet<Path> partsIn(Path folder) throws IOException {
+    SortedSet<Path> parts = new TreeSet<>();
+    var visitor =
+        new SimpleFileVisitor<Path>() {
+          private boolean isHidden(Path file) {
+            return !file.equals(folder) && String.valueOf(file.getFileName()).startsWith(".");
+          }
+
+          @Override
+          public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
+            return isHidden(inner) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            if (isHidden(file)) {
+              return FileVisitResult.CONTINUE;
+            }
+            if (PART.matcher(file.toString()).matches()) {
+              parts.add(folder.relativize(file));
+            } else if (attributes.isSymbolicLink()) {
+              // It may stand for a team's folder.
+              throw new IOException(file + ": is a broken link");
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            if (isHidden(file)) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw e instanceof FileSystemLoopException
+                ? new IOException(file + ": is a link to a folder that it is in", e)
+                : e;
+          }
+        };
+    Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor);
+    return parts;
   }
 
   public String text() {
@@ -107,6 +145,7 @@ public final class PolicyFile {
   }
 
   private static PolicyParts.Origin within(Path folder, PolicyParts.Origin origin) {
-    return new PolicyParts.Origin(folder.resolve(origin.file()).toString(), origin.line());
+    return new PolicyParts.Origin(
+        new File(folder.toFile(), origin.file()).getPath(), origin.line());
   }
 }

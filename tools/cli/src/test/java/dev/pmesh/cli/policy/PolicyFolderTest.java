@@ -109,4 +109,32 @@ class PolicyFolderTest {
     Path empty = Files.createDirectory(folder.resolve("empty"));
     assertThat(expect(1, "policy", "lint", "" + empty).err()).contains("no .yaml");
   }
+
+  @Test
+  void norIsAFolderBehindABrokenLink() throws IOException {
+    Files.createSymbolicLink(folder.resolve("teams/geo"), folder.resolve("gone"));
+    assertThat(expect(1, "policy", "lint", "" + folder).err()).contains("geo: is a broken link");
+  }
+
+  /** Java reads both names as the same, as it does with any two accents under LC_ALL=C. */
+  @ParameterizedTest
+  @CsvSource({"350, 351", "351, 350"})
+  void norIsAFileWhoseNameTheLocaleCannotSpell(String good, String bad) throws Exception {
+    String write =
+        "echo 'sources: {}' > $(printf '\\%s.yaml'); echo 'oops: 1' > $(printf '\\%s.yaml')";
+    var shell = new ProcessBuilder("sh", "-c", write.formatted(good, bad));
+    assertThat(shell.directory(folder.toFile()).start().waitFor()).isZero();
+
+    assertThat(expect(1, "policy", "lint", "" + folder).err()).contains(":1: unknown key 'oops'");
+  }
+
+  @Test
+  void aLoopOfLinksIsNamedUnlessItIsHidden() throws IOException {
+    Files.createSymbolicLink(Files.createDirectory(folder.resolve(".venv")).resolve("up"), folder);
+    expect(0, "policy", "lint", "" + folder);
+
+    Files.createSymbolicLink(folder.resolve("teams/up"), folder);
+    assertThat(expect(1, "policy", "lint", "" + folder).err())
+        .contains("up: is a link to a folder that it is in");
+  }
 }
