@@ -4,6 +4,7 @@ import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
@@ -15,9 +16,11 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.CellRetirement;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.ApproveRequest;
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeasesGrpc;
@@ -111,6 +114,24 @@ class RestoreTest extends Restores {
         assertThat(ranker.check(between.label(List.of(category)))).isNotEqualTo(Verdict.ALLOW);
         assertThat(ranker.check(after.label(List.of(category)))).isEqualTo(Verdict.ALLOW);
       }
+    }
+  }
+
+  @Test
+  void anApprovalThatWasTakenBackDoesNotReturnWithABackup() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(TIGHT);
+      AdminClient privacy = plane.client(Role.OWNER, "privacy");
+      privacy.approve(LOOSE);
+      List<String> restore = backUp(plane);
+      privacy.approve(ApproveRequest.newBuilder().setWithdraw(true).build());
+
+      restoreRoots(plane, restore);
+      assertThatThrownBy(() -> resume(plane, LOOSE)).hasMessageContaining("privacy");
+
+      privacy.approve(LOOSE);
+      resume(plane, LOOSE);
+      assertThat(verdict(plane.enforcer("gateway"), "ads")).isEqualTo(Outcome.ALLOWED);
     }
   }
 

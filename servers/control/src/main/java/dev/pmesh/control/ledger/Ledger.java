@@ -612,6 +612,10 @@ public final class Ledger {
       Seeds.revise(directory.setRestored(revision), revision);
       branch += millis + 1;
       forgetReserves(lostTerm);
+      // One may have been used or taken back since. Earlier builds keep them, also in a replay.
+      if (PendingApprovals.mayLast(view.directory)) {
+        approvals.clear();
+      }
       view =
           new View(
               view.lineage,

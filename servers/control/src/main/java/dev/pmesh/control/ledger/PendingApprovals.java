@@ -2,7 +2,10 @@ package dev.pmesh.control.ledger;
 
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Gist;
+import dev.pmesh.protocol.Format;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.wire.Approval;
+import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Waiver;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -16,7 +19,7 @@ import java.util.Set;
  */
 public final class PendingApprovals {
   /** The version of the format {@code approvals} that has gists and withdrawals. */
-  public static final int LASTING = 2;
+  private static final int LASTING = 2;
 
   private static final long LIFE_MILLIS = Duration.ofDays(7).toMillis();
   private static final int KEPT = 1_000;
@@ -25,6 +28,11 @@ public final class PendingApprovals {
 
   PendingApprovals(List<Approval> stored) {
     all = new LinkedHashSet<>(stored);
+  }
+
+  /** Whether all roots know gists and withdrawals. */
+  public static boolean mayLast(Directory directory) {
+    return FormatsInUse.mayWrite(directory.getFormats(), Format.APPROVALS, LASTING);
   }
 
   List<Approval> all() {

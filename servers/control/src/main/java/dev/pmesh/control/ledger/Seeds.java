@@ -33,7 +33,8 @@ public final class Seeds {
           FormatSteps.stateFormat(directory.setFormats(FormatsInUse.ofThisBuild()).build()));
     }
     if (founding.getLossy() && !anew) {
-      seed.setSuspended(true).setBranch(founding.getGroup().getId());
+      // An approval may have been used or taken back since.
+      seed.setSuspended(true).setBranch(founding.getGroup().getId()).clearApprovals();
       // Such a founding's epoch is the time of day at least.
       revision = Math.max(revision, founding.getGroup().getEpoch());
       directory.setRestored(revision);

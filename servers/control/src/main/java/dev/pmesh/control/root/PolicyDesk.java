@@ -15,9 +15,7 @@ import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.policy.internal.review.Gist;
 import dev.pmesh.policy.internal.review.TopicAccess;
 import dev.pmesh.protocol.Cell;
-import dev.pmesh.protocol.Format;
 import dev.pmesh.protocol.audit.AuditId;
-import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
@@ -105,7 +103,7 @@ final class PolicyDesk {
   ApproveReply approve(ApproveRequest request, String owner) throws IOException {
     if (request.getWithdraw()) {
       require(!request.hasChange(), "'withdraw' takes no change, as it is for all");
-      if (!approvalsLast(consensus.read().view())) {
+      if (!PendingApprovals.mayLast(consensus.read().view().directory())) {
         throw Status.FAILED_PRECONDITION
             .withDescription(
                 "until 'pmesh control upgrade' no approval can be withdrawn, and any commit voids all")
@@ -117,13 +115,8 @@ final class PolicyDesk {
     return previews.forChange(lengthOf(request.getChange()), () -> approveNow(request, owner));
   }
 
-  private static boolean approvalsLast(Ledger.View view) {
-    return FormatsInUse.mayWrite(
-        view.directory().getFormats(), Format.APPROVALS, PendingApprovals.LASTING);
-  }
-
   private static Optional<Gist> gistOf(Proposal proposal, Ledger.View view) {
-    return approvalsLast(view) && !view.isInDoubt()
+    return PendingApprovals.mayLast(view.directory()) && !view.isInDoubt()
         ? Gist.of(proposal.current(), proposal.next())
         : Optional.empty();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.FormatsInUse;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RootState;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.HexFormat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PendingApprovalsTest {
   private static final String TEXT = "{purposes: [ads], categories: {}, destinations: {%s}}";
@@ -74,5 +77,22 @@ class PendingApprovalsTest {
 
     commit("");
     assertThat(ledger.approvers("other", "g", 0)).isEmpty();
+  }
+
+  /** A log of an earlier build may have a resume that rests on one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rootsThatFindTheyWentBackDropAllOnceOwnersCanWithdraw(boolean upgraded) {
+    RootState.Builder state = ledger.save().toBuilder();
+    if (upgraded) {
+      state.getDirectoryBuilder().setFormats(FormatsInUse.ofThisBuild());
+    }
+    state.addApprovalsBuilder().setReplaces(1).setDigest("d").setOwner("geo");
+    ledger = new Ledger(state.build());
+
+    ledger.apply(Ledger.command().setWitnessed(9).build());
+
+    assertThat(ledger.view().suspended()).isTrue();
+    assertThat(ledger.approvers("d", "", 0)).hasSize(upgraded ? 0 : 1);
   }
 }
