@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A few JDBC connections, with a thread each, for all that no pipe takes. Idle, it has neither. */
 final class Pool {
   private static final int IDLE_SECONDS = 60;
+  private static final int LEAST_LOGIN_SECONDS = 10;
 
   private final HikariDataSource connections;
   private final ThreadPoolExecutor threads;
@@ -31,7 +32,7 @@ final class Pool {
     config.setConnectionTimeout(Math.max(250, timeout.toMillis()));
     config.setValidationTimeout(1000);
     config.setInitializationFailTimeout(-1);
-    connections = new HikariDataSource(config);
+    connections = startLeavingLoginsTime(config, source);
     threads =
         new ThreadPoolExecutor(
             size,
@@ -41,6 +42,22 @@ final class Pool {
             new LinkedBlockingQueue<>(waiting),
             new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-sql-%d").build());
     threads.allowCoreThreadTimeOut(true);
+  }
+
+  /**
+   * Hikari makes its own timeout the source's for logins, the guard's too. A server that needs
+   * longer would do the whole work of each, only to find it given up and asked for again.
+   */
+  private static HikariDataSource startLeavingLoginsTime(HikariConfig config, DataSource source) {
+    try {
+      int chosen = source.getLoginTimeout();
+      var started = new HikariDataSource(config);
+      source.setLoginTimeout(
+          Math.max(LEAST_LOGIN_SECONDS, Math.max(chosen, source.getLoginTimeout())));
+      return started;
+    } catch (SQLException e) {
+      throw new AssertionError("the driver's source only keeps the number", e);
+    }
   }
 
   void run(Runnable task, Consumer<Throwable> onRejection) {
