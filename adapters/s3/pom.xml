@@ -42,5 +42,10 @@
       <artifactId>pmesh-stock-servers</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-expected</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
@@ -12,7 +13,9 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Sweep;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
+import dev.pmesh.stock.RedisServer;
 import dev.pmesh.testkit.TestMesh;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.api.StatefulRedisConnection;
@@ -20,6 +23,7 @@ import io.lettuce.core.event.command.CommandListener;
 import io.lettuce.core.event.command.CommandSucceededEvent;
 import io.lettuce.core.protocol.CommandType;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,6 +64,7 @@ class KeyLabelsTest {
         ads: {kind: service, purposes: [ads]}
         "table:redis.cache/k": {kind: table, carrier: true}
         "table:redis.cache/open": {kind: table, carrier: true}
+        "table:redis.cache/other": {kind: table, carrier: true}
         "table:redis.cache/kept": {kind: table, carrier: true}
         "table:redis.cache/member": {kind: table, carrier: true}
         "table:redis.cache/view": {kind: table, carrier: true}
@@ -74,13 +79,15 @@ class KeyLabelsTest {
       """;
 
   private static Site site;
+  private static Site replica;
   private static TestMesh mesh;
   private static Exits exits;
   private static int emptied;
 
   @BeforeAll
-  static void start(@TempDir Path folder) {
-    site = new Site(folder);
+  static void start(@TempDir Path folder, @TempDir Path another) {
+    site = new Site(folder, "--repl-diskless-sync-delay", "0");
+    replica = new Site(another, "--replicaof", RedisServer.HOST, "" + site.server.port());
     mesh = TestMesh.start(POLICY);
     var unused = mesh.enforcer("ads"); // Its credentials are files.
     exits = Exits.guard(mesh.enforcer("app").gate());
@@ -91,6 +98,7 @@ class KeyLabelsTest {
     exits.close();
     mesh.close();
     Exits.forgetClosed();
+    replica.close();
     site.close();
   }
 
@@ -280,8 +288,8 @@ class KeyLabelsTest {
   @Test
   void aConditionOnOneKeyLabelsTheLaterChangesOfAnother() {
     secret("SET k:gone x; DEL k:gone");
-    open("MULTI; MSETNX k:gone x open:1 x; APPEND open:1 y; EXEC");
-    assertThat(labelOf("open:1")).isEqualTo(mesh.label("religion"));
+    open("MULTI; MSETNX k:gone x other:1 x; APPEND other:1 y; EXEC");
+    assertThat(labelOf("other:1")).isEqualTo(mesh.label("religion"));
   }
 
   @Test
@@ -342,6 +350,43 @@ class KeyLabelsTest {
       plain.setrange("k:1", plain.strlen("k:1") - 6, "quaker");
     }
     assertBlocked(() -> ads(after));
+  }
+
+  @Test
+  void aPlainClientsChangeOfAFieldKeepsTheLabelAndItsKeysAreListed() {
+    open("HSET open:1 a sale");
+    try (Jedis plain = site.plain()) {
+      plain.hset("open:1", "a", "quaker");
+      plain.set("open:quaker", "x");
+    }
+    String bug = "keyed-seal-misses-plain-writes";
+    ExpectedFailure.of(bug, () -> assertBlocked(() -> ads("HGET open:1 a")));
+    Set<String> keys = as("ads", Label.PUBLIC, jedis -> jedis.keys("open:*"));
+    ExpectedFailure.of(bug, () -> assertThat(keys).doesNotContain("open:quaker"));
+  }
+
+  @Test
+  void aReplicaAnswersUnderTheSameLabels() {
+    secret("SET k:s quaker; RPUSH k:l quaker");
+    open("INCR k:n; SADD k:p sale; EXPIRE k:p 9000");
+    try (Jedis plain = replica.plain()) {
+      secret("SADD k:later quaker");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInSameThread()
+          .ignoreExceptions()
+          .until(() -> plain.exists("k:later"));
+      try (Scope request = mesh.enforcer("ads").enter("entry");
+          Jedis reader = replica.jedis(mesh.enforcer("ads")).connect()) {
+        assertThat(reader.get("k:n")).isEqualTo("1");
+        assertThat(reader.smembers("k:p")).containsExactly("sale");
+        assertThat(reader.ttl("k:p")).isPositive();
+        assertBlocked(() -> reader.get("k:s"));
+        assertBlocked(() -> reader.llen("k:l"));
+        assertBlocked(() -> reader.exists("k:later"));
+        assertThatThrownBy(() -> reader.incr("k:n")).hasMessageContaining("READONLY");
+      }
+    }
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.springframework.data.redis.connection.RedisStandaloneConfiguration;
 import org.springframework.data.redis.connection.lettuce.LettuceClientConfiguration;
 import org.springframework.data.redis.core.ReactiveStringRedisTemplate;
 import org.springframework.data.redis.core.RedisCallback;
+import org.springframework.data.redis.core.ScanOptions;
 import org.springframework.data.redis.core.StringRedisTemplate;
 
 class SpringRedisTest {
@@ -39,6 +40,8 @@ class SpringRedisTest {
         app: {kind: service, carrier: true}
         ads: {kind: service, purposes: [ads]}
         "table:redis.cache/k": {kind: table, carrier: true}
+        "table:redis.cache/tx": {kind: table, carrier: true}
+        "table:redis.cache/cold": {kind: table, carrier: true}
         "table:redis.cache/bios": {kind: table, carrier: true}
       sources:
         entry: []
@@ -138,18 +141,48 @@ class SpringRedisTest {
     }
   }
 
+  @Test
+  void aTemplatesTransactionsAndScansWork() {
+    StringRedisTemplate own = new StringRedisTemplate(app);
+    try (Scope request = mesh.enforcer("app").enter("edit")) {
+      own.opsForValue().set("tx:watched", "quaker");
+    }
+    try (Scope request = mesh.enforcer("app").enter("entry")) {
+      RedisCallback<List<Object>> both =
+          connection -> {
+            byte[] key = "tx:decided".getBytes(UTF_8);
+            connection.watch("tx:watched".getBytes(UTF_8));
+            connection.multi();
+            connection.keyCommands().del(key);
+            connection.listCommands().rPush(key, key);
+            connection.keyCommands().expire(key, 9000);
+            return connection.exec();
+          };
+      assertThat(own.execute(both)).isEqualTo(List.of(0L, 1L, true));
+      assertThat(own.opsForValue().setIfAbsent("tx:lock", "x", Duration.ofHours(1))).isTrue();
+      assertThat(own.opsForValue().getAndDelete("tx:lock")).isEqualTo("x");
+      try (var keys = own.scan(ScanOptions.scanOptions().match("tx:dec*").build())) {
+        assertThat(keys.stream().distinct()).containsExactly("tx:decided");
+      }
+    }
+    try (Scope request = mesh.enforcer("app").enter("entry")) {
+      assertThat(own.opsForList().size("tx:decided")).isEqualTo(1);
+      assertThat(Zone.current().label()).isEqualTo(mesh.label("religion"));
+    }
+  }
+
   /** Whoever comes first opens the connection that the others' writes wait for. */
   @Test
   void writesThatWaitForAConnectionKeepTheirOwnLabels() {
     for (String first : List.of("entry", "edit")) {
       GuardedRedisConnectionFactory cold = factory("app");
-      Cache own = cache(cold);
+      Cache own = RedisCacheManager.create(cold).getCache("cold");
       var reactive = new ReactiveStringRedisTemplate(cold);
       List<String> sources = List.of(first, "edit", "entry", "edit", "entry");
       for (int i = 0; i < sources.size(); i++) {
         try (Scope request = mesh.enforcer("app").enter(sources.get(i))) {
           own.put(first + i, "x");
-          reactive.opsForList().rightPush("k:" + first + i, "x").subscribe();
+          reactive.opsForList().rightPush("cold:" + first + i, "x").subscribe();
         }
       }
       for (int i = 0; i < sources.size(); i++) {
@@ -159,14 +192,14 @@ class SpringRedisTest {
           await()
               .atMost(Duration.ofMinutes(1))
               .pollInSameThread()
-              .until(() -> own.get(key) != null && reactive.hasKey("k:" + key).block());
+              .until(() -> own.get(key) != null && reactive.hasKey("cold:" + key).block());
         }
         try (Scope request = mesh.enforcer("app").enter("entry")) {
           assertThat(own.retrieve(key).join()).isNotNull();
           assertThat(Zone.current().label()).as(key).isEqualTo(expected);
         }
         try (Scope request = mesh.enforcer("app").enter("entry")) {
-          assertThat(reactive.opsForList().range("k:" + key, 0, -1).blockLast()).isEqualTo("x");
+          assertThat(reactive.opsForList().range("cold:" + key, 0, -1).blockLast()).isEqualTo("x");
           assertThat(Zone.current().label()).as(key).isEqualTo(expected);
         }
       }

@@ -14,11 +14,13 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.adapter.Agent;
 import dev.pmesh.enforcer.adapter.Sweep;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.s3.internal.OwnHttp;
 import dev.pmesh.testkit.TestMesh;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,6 +55,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectCannedACL;
@@ -360,6 +364,113 @@ class ObjectLabelsTest {
           await(stored);
         });
     assertThat(get(plain, DOCS, "meanwhile")).hasSize(4 << 20);
+  }
+
+  @Test
+  void anUploadEndsWhenItsMemberIsErased() throws Exception {
+    for (String member : List.of("90", "91")) {
+      String key = "by/" + member + "/late";
+      InputStream slow =
+          new ByteArrayInputStream(new byte[1 << 20]) {
+            @Override
+            public synchronized int read(byte[] into, int offset, int length) {
+              if (pos == 0) {
+                mesh.erase(90); // For the other, that is only a change of the policy.
+              }
+              return super.read(into, offset, length);
+            }
+          };
+      RequestBody body = RequestBody.fromInputStream(slow, 1 << 20);
+      Step upload = () -> app.putObject(it -> it.bucket("photos").key(key), body);
+      open(member.equals("90") ? () -> assertBlocked(upload::run) : upload);
+    }
+    open(
+        () -> {
+          var body = AsyncRequestBody.forBlockingOutputStream(6L);
+          var stored = async.putObject(it -> it.bucket("photos").key("by/92/late"), body);
+          mesh.erase(92);
+          var unused =
+              catchThrowable(
+                  () -> {
+                    try (OutputStream out = body.outputStream()) {
+                      out.write("quaker".getBytes(UTF_8));
+                    }
+                  });
+          assertBlocked(() -> await(stored));
+        });
+    assertThat(plain.listObjectsV2(it -> it.bucket("photos").prefix("by/")).contents())
+        .extracting(S3Object::key)
+        .containsExactly("by/91/late");
+  }
+
+  @Test
+  void aDownloadInPartsTakesNoPartOfALaterObject() throws Exception {
+    byte[] large = new byte[11 << 20];
+    var builder = site.here(S3AsyncClient.builder()).multipartEnabled(true);
+    try (S3AsyncClient parts = GuardedS3.asyncClient(mesh.enforcer("app"), builder)) {
+      Step upload =
+          () ->
+              await(
+                  parts.putObject(
+                      it -> it.bucket(DOCS).key("changing"), AsyncRequestBody.fromBytes(large)));
+      open(upload);
+      var replacing =
+          new ExecutionInterceptor() {
+            @Override
+            public void beforeExecution(Context.BeforeExecution call, ExecutionAttributes all) {
+              if (call.request() instanceof GetObjectRequest get
+                  && Integer.valueOf(2).equals(get.partNumber())) {
+                Arrays.fill(large, (byte) 'q');
+                assertThat(catchThrowable(() -> secret(upload))).isNull();
+              }
+            }
+          };
+      var slow =
+          site.here(S3AsyncClient.builder())
+              .multipartEnabled(true)
+              .overrideConfiguration(it -> it.addExecutionInterceptor(replacing));
+      try (S3AsyncClient reader = GuardedS3.asyncClient(mesh.enforcer("ads"), slow)) {
+        for (int attempt = 0; attempt < 2; attempt++) {
+          advertising(
+              () ->
+                  assertBlocked(
+                      () ->
+                          await(
+                              reader.getObject(
+                                  it -> it.bucket(DOCS).key("changing"),
+                                  AsyncResponseTransformer.toBytes()))));
+        }
+      }
+    }
+  }
+
+  @Test
+  void objectsAsPeopleStoreThemOpenAgain() throws Exception {
+    var zipped = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(zipped)) {
+      out.write("sale ".repeat(9000).getBytes(UTF_8));
+    }
+    for (String key : List.of("z.json", "a//b", "/lead", "q?versionId=1&%20#", "a\\b")) {
+      byte[] content = zipped.toByteArray();
+      open(
+          () -> {
+            app.putObject(
+                it -> it.bucket(DOCS).key(key).contentEncoding("gzip").contentType("text/plain"),
+                RequestBody.fromBytes(content));
+            assertThat(app.getObjectAsBytes(it -> it.bucket(DOCS).key(key)).asByteArray())
+                .as(key)
+                .isEqualTo(content);
+          });
+    }
+  }
+
+  @Test
+  void aPlainClientsReplacementOfTheSameSizeKeepsTheLabel() throws Exception {
+    open(() -> put(DOCS, "rewritten", "a sale"));
+    site.putRaw(DOCS, "rewritten", "quaker", Map.of(Site.LABEL, site.labelOf(DOCS, "rewritten")));
+    ExpectedFailure.of(
+        "keyed-seal-misses-plain-writes",
+        () -> advertising(() -> assertBlocked(() -> get(ads, DOCS, "rewritten"))));
   }
 
   @Test

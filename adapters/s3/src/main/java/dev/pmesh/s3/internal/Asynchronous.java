@@ -66,16 +66,16 @@ final class Asynchronous implements Transport {
       S3Request request, Object body, Upload watch, Class<R> response) {
     AsyncRequestBody given = (AsyncRequestBody) body;
     if (given.body().equals(AsyncRequestBody.BodyType.BYTES.getName())) {
-      // Its caller goes on meanwhile, and what that reads next cannot get into a copy.
+      // Its caller goes on meanwhile, and may read more.
       List<ByteBuffer> copies = new ArrayList<>();
       Consumer<ByteBuffer> copy = piece -> copies.add(BinaryUtils.immutableCopyOfRemaining(piece));
       return given
           .subscribe(copy)
           .thenCompose(
               copied -> {
-                watch.check();
+                watch.hasCopy();
                 var own = AsyncRequestBody.fromByteBuffersUnsafe(copies.toArray(ByteBuffer[]::new));
-                return call(request, AsyncRequestBody.class, like(given, own), response);
+                return upload(request, like(given, own), watch, response);
               });
     }
     Supplier<@Nullable CompletableFuture<? extends Throwable>> check =

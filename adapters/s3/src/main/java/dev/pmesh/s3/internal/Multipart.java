@@ -99,6 +99,7 @@ record Multipart(Writes writes) {
     Begun upload = open(request.key(), request.uploadId());
     return writes.upload(
         request.key(),
+        upload.item,
         body,
         UploadPartResponse.class,
         label -> {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Preconditions;
+import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.adapter.Item;
 import dev.pmesh.enforcer.adapter.Store;
 import dev.pmesh.policy.Label;
@@ -49,6 +50,7 @@ record Writes(Call call, Bucket bucket) {
             looked ->
                 upload(
                     key,
+                    item,
                     body,
                     PutObjectResponse.class,
                     label ->
@@ -64,24 +66,37 @@ record Writes(Call call, Bucket bucket) {
    * @param checked gives the request that has passed its check under a label
    */
   <R> CompletableFuture<R> upload(
-      String key, Object body, Class<R> response, Function<Label, S3Request> checked) {
+      String key,
+      ObjectItem item,
+      Object body,
+      Class<R> response,
+      Function<Label, S3Request> checked) {
     return bucket.explained(
-        upload(body, response, checked, bucket.transport().isFile(body)), key, null);
+        upload(item, body, response, checked, bucket.transport().isFile(body)), key, null);
   }
 
   private <R> CompletableFuture<R> upload(
-      Object body, Class<R> response, Function<Label, S3Request> checked, boolean mayRepeat) {
+      ObjectItem item,
+      Object body,
+      Class<R> response,
+      Function<Label, S3Request> checked,
+      boolean mayRepeat) {
     Label label = bucket.zone().label();
-    Upload watch = new Upload(bucket.zone(), label);
+    Upload watch = new Upload(bucket.zone(), label, bucket.store(), item);
     return bucket
         .transport()
         .upload(checked.apply(label), body, watch, response)
         .exceptionallyCompose(
             failure -> {
-              if (!watch.isOutgrown()) {
+              Denial denial = watch.denial();
+              if (denial != null) {
+                return failedFuture(denial.await());
+              } else if (!watch.isOutgrown()) {
                 return failedFuture(failure);
               }
-              return mayRepeat ? upload(body, response, checked, false) : failedFuture(outgrown());
+              return mayRepeat
+                  ? upload(item, body, response, checked, false)
+                  : failedFuture(outgrown());
             });
   }
 
