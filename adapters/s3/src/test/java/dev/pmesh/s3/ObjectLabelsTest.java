@@ -375,7 +375,7 @@ class ObjectLabelsTest {
             @Override
             public synchronized int read(byte[] into, int offset, int length) {
               if (pos == 0) {
-                mesh.erase(90); // For the other, that is only a change of the policy.
+                mesh.erase(member.equals("90") ? 90 : 93);
               }
               return super.read(into, offset, length);
             }
