@@ -359,10 +359,11 @@ class KeyLabelsTest {
       plain.hset("open:1", "a", "quaker");
       plain.set("open:quaker", "x");
     }
-    String bug = "keyed-seal-misses-plain-writes";
-    ExpectedFailure.of(bug, () -> assertBlocked(() -> ads("HGET open:1 a")));
+    ExpectedFailure.of(
+        "keyed-seal-misses-plain-writes", () -> assertBlocked(() -> ads("HGET open:1 a")));
     Set<String> keys = as("ads", Label.PUBLIC, jedis -> jedis.keys("open:*"));
-    ExpectedFailure.of(bug, () -> assertThat(keys).doesNotContain("open:quaker"));
+    ExpectedFailure.of(
+        "keyed-seal-misses-plain-writes", () -> assertThat(keys).doesNotContain("open:quaker"));
   }
 
   @Test
