@@ -18,6 +18,7 @@ import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -32,12 +33,14 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * wherever that was, it must cast it or ask for its length by reflection. Either reads it as a
  * whole. Its stores in such a method, or by reflection, stamp an array that it was {@link Shown}.
  * It stamps any map's entry whose value it sets, as an entry has no way back to its map. And its
- * own objects look for their stamps when any code lists or prints them.
+ * own objects look for their stamps when any code lists or prints them, and its concurrent maps
+ * again for each item.
  */
 final class ArrayCasts {
   private static final String REFLECTION = "java/lang/reflect/Array";
   private static final String ENTRY = "java/util/Map$Entry";
   private static final String SET_VALUE = "setValue";
+  private static final String NEXT = "()Ljava/lang/Object;";
   private static final int CLASS_TAG = 7;
   private static final int INTERFACE_METHOD_TAG = 11;
   private static final Set<String> GIVE_A_COPY =
@@ -46,19 +49,31 @@ final class ArrayCasts {
   static final Set<String> SHOW_THE_CONTENTS =
       Set.of("iterator", "entrySet", "keySet", "values", "toString");
 
+  /** These show what other threads put after they began. */
+  private static final Pattern LIVE_ITERATOR =
+      Pattern.compile(".*/(\\w*Concurrent\\w*Map|MapMakerInternalMap)\\$\\w*Iterator");
+
   private ArrayCasts() {}
+
+  private static boolean isALiveIterator(String type) {
+    return type.endsWith("Iterator") && LIVE_ITERATOR.matcher(type).matches();
+  }
 
   /** Whether a class that has such a step must have this constant. */
   static boolean isASign(String constant) {
     return constant.startsWith("[")
         || constant.equals(REFLECTION)
         || constant.equals(SET_VALUE)
-        || SHOW_THE_CONTENTS.contains(constant);
+        || SHOW_THE_CONTENTS.contains(constant)
+        || isALiveIterator(constant);
   }
 
   /** Null if the class is to stay as it is. */
   static byte @Nullable [] weave(byte[] file, boolean loaded) {
-    if (!mayHaveAStep(file)
+    ClassReader reader = Code.reader(file);
+    boolean isLive = isALiveIterator(reader.getClassName());
+    if (!isLive
+        && !mayHaveAStep(reader, file)
         && Code.parse(file, ClassReader.SKIP_CODE).methods.stream()
             .noneMatch(ArrayCasts::showsTheContents)) {
       return null;
@@ -73,6 +88,9 @@ final class ArrayCasts {
       weaveStores(type.name, method, weave(method));
       if (showsTheContents(method)) {
         method.instructions.insert(Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
+      }
+      if (isLive && method.name.equals("next") && method.desc.equals(NEXT)) {
+        JdkWeaver.atReturns(method, () -> Code.of(Code.load(0), Code.hook("readWrapperInJdk")));
       }
       changed |= method.instructions.size() > size;
     }
@@ -133,8 +151,7 @@ final class ArrayCasts {
   /**
    * It looks for the bytes of a cast, since most classes that name an array's type only make one.
    */
-  private static boolean mayHaveAStep(byte[] bytes) {
-    ClassReader file = Code.reader(bytes);
+  private static boolean mayHaveAStep(ClassReader file, byte[] bytes) {
     char[] text = new char[file.getMaxStringLength()];
     for (int entry = file.getItemCount() - 1; entry > 0; entry--) {
       int at = file.getItem(entry);

@@ -112,7 +112,9 @@ final class JdkWeaver {
 
   /** These show what other threads put after they began. */
   private static final Pattern IS_A_LIVE_ITERATOR =
-      Pattern.compile(".*/Concurrent(Hash|SkipList)Map\\$(Key|Value|Entry)Iterator");
+      Pattern.compile(
+          ".*/(Concurrent(Hash|SkipList)Map\\$(Key|Value|Entry)Iterator"
+              + "|Vector\\$(Itr|\\d)|Hashtable\\$Enumerator)");
 
   /** The other views among the containers' inner classes. They may be kept while it changes. */
   private static final Set<String> OTHER_VIEWS =
@@ -308,15 +310,16 @@ final class JdkWeaver {
   }
 
   private static void weaveLiveIterator(ClassNode type, MethodNode method) {
-    if (method.name.equals("next")) {
+    if (method.name.equals("next") || method.name.equals("nextElement")) {
       String map = type.name.substring(0, type.name.indexOf('$'));
       String link = map.endsWith("HashMap") ? "map" : "this$0";
+      String owner = type.superName.equals(Code.OBJECT) ? type.name : type.superName;
       atReturns(
           method,
           () ->
               Code.of(
                   Code.load(0),
-                  new FieldInsnNode(GETFIELD, type.superName, link, "L" + map + ";"),
+                  new FieldInsnNode(GETFIELD, owner, link, "L" + map + ";"),
                   Code.number(kindOf(map)),
                   Code.hook("readKindInJdk")));
     }
