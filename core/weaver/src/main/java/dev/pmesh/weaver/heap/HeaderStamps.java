@@ -44,6 +44,17 @@ final class HeaderStamps {
     return stampOf(legendOf(holder, mark, own), own);
   }
 
+  /** If the object has another request's mark, it keeps that one's legend from now on. */
+  static void keepTheLegend(@Nullable Object holder) {
+    long mark = holder == null ? 0 : Memory.LINKED.mark(holder);
+    if (holder != null
+        && mark != 0
+        && LabelNumbers.rank(numberOf(mark)) >= 0
+        && ownRangeOf(mark) == null) {
+      Legends.find(holder, numberOf(mark), Memory.LINKED.hashOf(mark));
+    }
+  }
+
   private static Stamp stampOf(Legend legend, @Nullable HashRange own) {
     long request = own == null ? Stamp.SEVERAL : Actor.request(Custody.peekZone());
     return new Stamp(MAKER, legend.label, request, null);

@@ -2,6 +2,7 @@ package dev.pmesh.weaver.heap;
 
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Subjects;
+import dev.pmesh.weaver.runtime.PerClass;
 import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.Map;
@@ -20,6 +21,18 @@ final class Legends {
   /** Cells keep these alive. */
   private static final ConcurrentSkipListMap<Long, WeakReference<Legend>> KEPT =
       new ConcurrentSkipListMap<>();
+
+  /** The fields of a woven class that can hold an object. */
+  private static final PerClass<long[]> REFERENCES =
+      new PerClass<>() {
+        @Override
+        protected long[] workOut(Class<?> type) {
+          return Backing.fieldsOf(Outline.of(type) == null ? Object.class : type).stream()
+              .filter(field -> !field.getType().isPrimitive())
+              .mapToLong(Memory.LINKED::offset)
+              .toArray();
+        }
+      };
 
   private static int added;
   private static int sweepAt = FIRST_SWEEP;
@@ -92,9 +105,10 @@ final class Legends {
     if (value == null || ThreadSlot.isScalar(value) || value instanceof Number || !mayBeNeeded()) {
       return;
     }
-    long mark = Memory.LINKED.mark(value);
-    if (mark != 0) {
-      HeaderStamps.of(value, mark); // Another request's now has its legend beside it.
+    HeaderStamps.keepTheLegend(value);
+    // A changed copy shares its other parts with the object that it replaces, which may now die.
+    for (long field : REFERENCES.get(value.getClass())) {
+      HeaderStamps.keepTheLegend(Memory.LINKED.reference(value, field));
     }
     Cell known = Cells.find(value);
     HashRange range =

@@ -6,7 +6,7 @@ import dev.pmesh.policy.Label;
 public final class Stamped {
   private Stamped() {}
 
-  /** This thread stores the value in a cache, where it may outlast its request. */
+  /** This thread stores the value in a cache or a queue, where it may outlast its request. */
   public static void stored(Object value) {
     Legends.stored(value);
   }

@@ -17,11 +17,13 @@ import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Futures;
+import dev.pmesh.weaver.heap.Stamped;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.pools.CarriedTask;
 import dev.pmesh.weaver.pools.Ticket;
@@ -159,12 +161,21 @@ public final class Queues implements Weaving {
     declare((methods, advice) -> weaver.advise(kind, methods, advice), nameMatches(LOOKS));
   }
 
-  /** Who fills a queue is asked anew for each item, until it has a label. */
-  private static void give(Object queue) {
+  /** Who fills a queue is asked anew for each item, until it has a label. Says if it got one. */
+  private static boolean give(Object queue) {
     Label label = Mark.labelToGive();
     if (!Label.PUBLIC.covers(label) && (Mark.find(queue) != null || isForData(queue, Call.GIVE))) {
       anyLabelled = true;
       Mark.of(queue).join(label);
+      return true;
+    }
+    return false;
+  }
+
+  /** An item may wait until many later requests have passed. */
+  private static void keepMembers(@Nullable Object item, boolean isLabelled) {
+    if (item != null && (isLabelled || item instanceof Sealed)) {
+      Stamped.stored(item);
     }
   }
 
@@ -216,9 +227,7 @@ public final class Queues implements Weaving {
       if (Call.isAClientsOwn(queue)) {
         return null;
       }
-      if (Profile.isBare(item)) {
-        give(queue);
-      }
+      keepMembers(item, Profile.isBare(item) && give(queue));
       return Deposit.begin(queue, item);
     }
 
@@ -267,9 +276,8 @@ public final class Queues implements Weaving {
       }
       Items read = new Items();
       read.addAll(items);
-      if (read.stream().anyMatch(Profile::isBare)) {
-        give(queue);
-      }
+      boolean isLabelled = read.stream().anyMatch(Profile::isBare) && give(queue);
+      read.forEach(item -> keepMembers(item, isLabelled));
       read.deposit = Deposit.beginAll(queue, read);
       return read;
     }
