@@ -25,7 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.EnumSource;
     names = {"OKHTTP", "APACHE", "FEIGN"})
 class PulledRepliesTest extends WebFixture {
   @Parameter Binding client;
-  @AutoClose private StockClients stock;
+  private StockClients stock;
   private final CountDownLatch rest = new CountDownLatch(1);
   private final Set<Integer> ports = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requests = new AtomicInteger();
@@ -48,6 +48,11 @@ class PulledRepliesTest extends WebFixture {
   @BeforeAll
   static void startClients() {
     Binding.startAll();
+  }
+
+  @AfterEach
+  void unbind() {
+    stock.close();
   }
 
   private void serve() throws Exception {
