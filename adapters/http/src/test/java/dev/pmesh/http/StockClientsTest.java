@@ -13,6 +13,9 @@ import dev.pmesh.http.clients.StockClients;
 import dev.pmesh.policy.Label;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
@@ -188,6 +191,26 @@ class StockClientsTest extends WebFixture {
       }
     } finally {
       end.countDown();
+    }
+  }
+
+  @Test
+  void eitherTimeoutEndsAHandshakeThatIsNotAnswered() throws Exception {
+    try (var silent = new ServerSocket(0, 5, InetAddress.getByName("127.0.0.1"))) {
+      URI uri = URI.create("https://127.0.0.1:" + silent.getLocalPort());
+      declare(ads, "profiles", uri);
+      Duration brief = Duration.ofMillis(300);
+      Duration endless = Duration.ofHours(1);
+      for (OkHttpClient.Builder limits :
+          List.of(
+              new OkHttpClient.Builder().connectTimeout(brief).readTimeout(endless),
+              new OkHttpClient.Builder().connectTimeout(endless).callTimeout(brief))) {
+        Call call = limits.build().newCall(new Request.Builder().url(uri.toString()).build());
+        try (Scope request = ads.enter("entry")) {
+          assertThatThrownBy(call::execute).isInstanceOf(InterruptedIOException.class);
+        }
+        assertThat(Thread.interrupted()).isFalse();
+      }
     }
   }
 
