@@ -46,6 +46,7 @@ serviceDefaults:
   port: 8443
   managementPort: 8081
   panelPort: 7400
+  # Give JVM options as JDK_JAVA_OPTIONS, since JAVA_TOOL_OPTIONS has the agent.
   env: []
   resources:
     requests: {cpu: "1", memory: 2Gi}

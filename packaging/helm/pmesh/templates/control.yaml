@@ -18,6 +18,10 @@ spec:
   ports: [{name: mesh, port: {{ $control.port }}}, {name: web, port: {{ $control.webPort }}}]
 {{- range $group := prepend .Values.cells "root" }}
 {{- $name := printf "%s-%s" $.Release.Name $group }}
+{{- /* Each pod gets a label of the name and 11 more characters, which may have 63. */}}
+{{- if gt (len $name) 52 }}
+{{- fail (printf "%s has over 52 characters: shorten the release's name or the cell's" $name) }}
+{{- end }}
 {{- $cell := ternary $roots.cell $group (eq $group "root") }}
 {{- $selector := printf "{matchLabels: {pmesh.dev/group: %s}}" $name }}
 ---

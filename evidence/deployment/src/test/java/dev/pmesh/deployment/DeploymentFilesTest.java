@@ -43,6 +43,19 @@ class DeploymentFilesTest {
     assertThat(result.output()).contains(words);
   }
 
+  /** Kubernetes would take the StatefulSet, and then fail to make its pods. */
+  @Test
+  void aGroupsNameMustLeaveRoomForItsRevision() throws Exception {
+    for (int length : List.of(52, 53)) {
+      String release = "r".repeat(length - "-europe-west-frankfurt".length());
+      String cells = "--set=cells={europe-west-frankfurt}";
+      Tools.Result result = Tools.run("helm", "template", release, Tools.CHART.toString(), cells);
+
+      assertThat(result.code() != 0).isEqualTo(length > 52);
+      assertThat(result.output().contains("over 52 characters")).isEqualTo(length > 52);
+    }
+  }
+
   @Test
   void aLargeFleetGetsRootsApartAndIsSentToTheWardensOfEveryCell() throws Exception {
     List<JsonNode> objects =
