@@ -196,7 +196,7 @@ class StockClientsTest extends WebFixture {
 
   @Test
   void eitherTimeoutEndsAHandshakeThatIsNotAnswered() throws Exception {
-    try (var silent = new ServerSocket(0, 5, InetAddress.getByName("127.0.0.1"))) {
+    try (var silent = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
       URI uri = URI.create("https://127.0.0.1:" + silent.getLocalPort());
       declare(ads, "profiles", uri);
       Duration brief = Duration.ofMillis(300);
