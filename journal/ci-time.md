@@ -35,6 +35,7 @@ Priorities once starved tests with deadlines. `SCHED_IDLE` goes only to jobs wit
 
 ## What failed, or was left
 
+- **Lint cannot wait for idle cores.** In the first full run, with five cores of other work beside it, lint got so few that it met its limit of 30 minutes. It is an ordinary job again. The simulation took 735 s in that way.
 - **JVMs with the agent cannot use the archive.** Two services of a workload died in `KlassFactory::check_shared_class_file_load_hook` on JDK 17.0.15, with no generated method handles in it. They gained little anyway.
 - Running lint beside the build would have two Mavens download into one cache.
 - Fuller cores or smaller budgets would gain most, and bring back the failures that they prevent.
