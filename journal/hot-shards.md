@@ -24,7 +24,7 @@ The writer merged batches only when it was already late. So a shard had to be in
 | --- | --- | --- | --- | --- | --- |
 | Before | 1,133 to 1,696 | 11.8; 38.7 | 29 | 10.0; 53 | 24 to 37 |
 | A period of 200 ms, and 512 batches under way for 128 | 323 | 8.7; 8.6 | 9 | 4.6; 40 | 1.5 to 4 |
-| And the two rules below | Not read | 9.4; 10.3 | 10 | 3.4; 12 | Not read |
+| And the two rules below | About 310 | 9.4; 10.3 | 10 | 3.4; 12 | Not read |
 
 The price is that an event reaches its table later: 202 to 218 ms at the median, against 161. The study did not fall behind even before, so **it shows the cost and not the fleet's collapse.**
 

@@ -1,4 +1,4 @@
-# fleet-passed-over-records (open)
+# fleet-passed-over-records (closed)
 
 **Found by** the checker, in [the whole fleet's run](../second-fleet.md) at 83146047: "tastes_other of match_signals_other-6 passed over 320 records, from offset 251439".
 
@@ -7,4 +7,5 @@ A batch that had failed or was still in flight, behind one that had ended, looks
 
 **What changed.** A run now reads each group's commits after its consumers have stopped. An unhandled record before the commit is lost, also beyond the last handled one, where it used to count as backlog. One at or after the commit is backlog.
 An independent tester (a model) wrote `BatchesInAnyOrderTest`, with 16 batches that end and fail in random order, a rebalance and a close. It finds no commit past an unfinished record, and fails when the rule for commits is broken. It has no fenced member, and no batch that outlasts a revocation's wait.
-The bug stays open until a fleet with lagging consumers has been judged so.
+
+**Closed** by [the next fleet](../third-fleet.md#tightenings-choices-and-faults). The same consumers lagged by 2.3 million records and went back hundreds of times, and none of those that were judged had committed past a record. The first 320 stay unexplained.
