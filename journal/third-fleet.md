@@ -8,7 +8,7 @@
 
 A tenth rehearses the scripts first.
 
-**The answers.** Consent works at that size. Sixty-three shards kept up. **One was lost for 95 s to a storm of logins after a handover, and so no rate held.** While it was well, 200,000 a second completed 99.6 to 99.9%, with a p99 of 320 to 520 ms. At 400,000 the services' machines are nearly full.
+**The answers.** Consent works at that size. The hot shards kept up at 200,000. **One was lost for 95 s to a storm of logins after a handover, and so no rate held.** While it was well, 200,000 a second completed 99.6 to 99.9%, with a p99 of 320 to 520 ms. At 400,000 the services' machines are nearly full.
 
 This is one run of `fleet-steps.json` with `--consent` at ef853868, on the same 256 machines of 2,010 cores. Its hosts withheld about half as much as [the last time](second-fleet.md), so the two compare only roughly. No baseline ran.
 One machine of 154 gave no share, so its requests are missing, and its deliveries were not judged. Twelve instances on each of four machines were profiled for 35 s at 400,000.
