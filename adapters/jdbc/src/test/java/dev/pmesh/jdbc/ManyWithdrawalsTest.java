@@ -125,6 +125,31 @@ class ManyWithdrawalsTest extends OnDatabase {
     assertThat(due).isFalse();
   }
 
+  /** One write gives a prize to another member, between the two. Member 3 has withdrawn. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 3})
+  void soAreThoseWhoseRowsInAJoinedTableComeFirst(int winner) throws Exception {
+    site.create(
+        "CREATE TABLE t_few (id bigint PRIMARY KEY); INSERT INTO t_few VALUES (2), (3), (4)");
+    site.mesh.apply(POLICY.replace("{notes:", "{t_few: id, notes:") + "  t_few: [clicks]\n");
+    site.write("UPDATE notes SET n = 7 WHERE id = 2");
+    site.admin("ANALYZE");
+    AtomicBoolean due = new AtomicBoolean(true);
+    String move = "UPDATE notes SET n = 7 - n WHERE id IN (2, " + winner + ")";
+    site.watch(
+        "ads",
+        text -> {
+          if (text.contains("% 3") && due.getAndSet(false)) {
+            Futures.getUnchecked(site.inBackground(() -> site.write(move)));
+          }
+        });
+    assertThat(
+            site.ask("ads", "SELECT DISTINCT id FROM notes JOIN t_few USING (id) WHERE n = 7")
+                .rows())
+        .isEqualTo(winner == 4 ? List.of("4") : List.of());
+    assertThat(due).isFalse();
+  }
+
   @Test
   void anErrorOfTheQuerysOwnIsNotTakenForANewcomer() throws SQLException {
     withdrawFarApart();

@@ -102,12 +102,16 @@ public record ScreenedForm(
                 Sql.concat("CASE WHEN " + key, Sql.of(" BETWEEN 0 AND ?::int8", first + 2)),
                 Sql.concat(Sql.of(" THEN get_bit((SELECT ?::bytea), ", first + 1), key),
                 Sql.concat(") ELSE ", bucket, " % 2 END"));
+        // A tied scan keeps a newcomer's rows, or the server might never look at the root's.
         case COUNTED ->
-            Sql.concat(
-                Sql.concat("CASE ", bucket, " % 3 WHEN 2 THEN 0 WHEN 0 THEN CASE WHEN "),
-                form.census.roots().containsKey(scan.index()) ? form.census.within(scan) : "false",
-                // Unlike pmesh.fail, this error leaves the server free to use several processes.
-                " THEN width_bucket(0, 0, 1, (SELECT 0)) END END");
+            !form.census.roots().containsKey(scan.index())
+                ? Sql.concat(bucket, " % 3")
+                : Sql.concat(
+                    Sql.concat("CASE ", bucket, " % 3 WHEN 2 THEN 0 WHEN 0 THEN CASE WHEN "),
+                    form.census.within(scan),
+                    // Unlike pmesh.fail, this error leaves the server free to use several
+                    // processes.
+                    " THEN width_bucket(0, 0, 1, (SELECT 0)) END END");
       };
     }
 
