@@ -46,7 +46,6 @@ public final class BatchWriter {
 
   private final Pace pace;
   private final AtomicBoolean beatIsDue = new AtomicBoolean();
-  private volatile long restsUntil = System.nanoTime();
 
   BatchWriter(SqlClient client, String sql, @Nullable Gate gate, Pace pace) {
     this.pace = pace;
@@ -96,7 +95,7 @@ public final class BatchWriter {
   }
 
   private void admitInTime() {
-    long rest = restsUntil - System.nanoTime();
+    long rest = queue.restNanos();
     if (rest <= 0 && pace.periodMillis() == 0) {
       admit();
     } else if (!beatIsDue.getAndSet(true)) {
@@ -113,7 +112,7 @@ public final class BatchWriter {
 
   private void onBeat() {
     beatIsDue.set(false);
-    if (restsUntil - System.nanoTime() > 0) {
+    if (queue.restNanos() > 0) {
       admitInTime();
     } else {
       admit();
@@ -234,9 +233,12 @@ public final class BatchWriter {
       writeNext();
       written.forEach(group -> group.succeed(learnt));
     } else if (failure instanceof SQLException error && isOutage(error)) {
-      restsUntil = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pace.drawRestMillis());
+      // A lost statement may go on in its server, and would overwrite later rows of its keys.
+      long least =
+          zone != null && Deadline.isOutcomeUnknown(error) ? Deadline.OF_SELF_COMMIT.toMillis() : 0;
+      long rest = Math.max(least, pace.drawRestMillis());
+      List<Group> waiting = queue.clear(rows, TimeUnit.MILLISECONDS.toNanos(rest));
       // The error itself could quote another batch's row.
-      List<Group> waiting = queue.clear(rows);
       groups.forEach(group -> group.fail(Label.PUBLIC, Failures.unknown(error.getSQLState())));
       waiting.forEach(group -> group.fail(Label.PUBLIC, Failures.late()));
     } else if (groups.size() > 1) {

@@ -35,6 +35,7 @@ final class WriteQueue {
 
   private int statements;
   private int groups;
+  private volatile long restsUntil = System.nanoTime();
 
   WriteQueue(int rowsAStatement) {
     this.rowsAStatement = rowsAStatement;
@@ -173,9 +174,16 @@ final class WriteQueue {
     return true;
   }
 
+  /** For so long it admits nothing. */
+  long restNanos() {
+    return restsUntil - System.nanoTime();
+  }
+
   synchronized void admit() {
-    waiting.addAll(gathered);
-    gathered.clear();
+    if (restNanos() <= 0) {
+      waiting.addAll(gathered);
+      gathered.clear();
+    }
   }
 
   /**
@@ -234,10 +242,14 @@ final class WriteQueue {
     waiting.removeIf(entry -> entry.group().over);
   }
 
-  /** The same, and also gives up those that wait, which it returns. */
-  synchronized List<Group> clear(List<Entry> rows) {
+  /** The same, and also gives up those that wait, which it returns. Then it rests. */
+  synchronized List<Group> clear(List<Entry> rows, long restNanos) {
     drop(rows);
-    admit();
+    waiting.addAll(gathered);
+    gathered.clear();
+    if (restNanos > restNanos()) {
+      restsUntil = System.nanoTime() + restNanos;
+    }
     List<Group> others = waiting.stream().map(Entry::group).filter(this::end).toList();
     waiting.clear();
     return others;

@@ -11,20 +11,28 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.pipeline.BatchWriter;
+import dev.pmesh.pipeline.SqlClient;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.tls.Role;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** Batches that wait for a database go together, and each fares as it would have alone. */
 class BatchWriterTest extends OnDatabase {
@@ -235,6 +243,190 @@ class BatchWriterTest extends OnDatabase {
     assertThat(lost.get(1).handle((ok, failure) -> failure == null).get()).isEqualTo(both);
     send(notes, List.of(), "again", 1).get();
     assertThat(site.admin("SELECT body FROM notes WHERE id = 1")).containsExactly("again");
+  }
+
+  /** Has {@code app} write over connections that the result cuts, unnoticed by their server. */
+  private Executable cuttable() throws Exception {
+    List<Connection> all = new CopyOnWriteArrayList<>();
+    PGSimpleDataSource noted =
+        new PGSimpleDataSource() {
+          @Override
+          public Connection getConnection(String user, String password) throws SQLException {
+            Connection connection = super.getConnection(user, password);
+            all.add(connection);
+            return connection;
+          }
+        };
+    noted.initializeFrom(site.plain(Role.SERVICE, "app"));
+    clients.close();
+    clients.use("app", SqlClient.newBuilder(noted).timeout(Duration.ofMinutes(1)));
+    return () -> {
+      for (Connection connection : all) {
+        connection.abort(Runnable::run);
+      }
+    };
+  }
+
+  private void awaitALock() {
+    Site.patiently()
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> !site.admin("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+  }
+
+  /** Cuts the connection of a batch that waits for a lock, and gives the time just before. */
+  private long lose(BatchWriter writer, Executable cut) throws Throwable {
+    CompletableFuture<Answer> lost = send(writer, List.of(), "older", 1, 2);
+    awaitALock();
+    long before = System.nanoTime();
+    cut.execute();
+    assertThat(Clients.stateOf(lost)).isEqualTo("40003");
+    return before;
+  }
+
+  @Test
+  void aStatementWhoseConnectionIsLostDoesNotOverwriteALaterBatch() throws Throwable {
+    Executable cut = cuttable();
+    BatchWriter writer = clients.of("app").newWriter(Clients.PUT);
+    send(writer, List.of(), "first", 1, 2, 3).get();
+    try (Connection holder = site.lock("SELECT FROM notes WHERE id = 1 FOR UPDATE")) {
+      var unused = lose(writer, cut);
+      send(writer, List.of(), "newer", 2, 3).get();
+    }
+    Site.patiently()
+        .until(
+            () ->
+                site.admin("SELECT 1 FROM pg_locks WHERE relation = 'notes'::regclass").isEmpty());
+    assertThat(site.admin("SELECT body FROM notes WHERE id = 2")).containsExactly("newer");
+  }
+
+  @Test
+  void oneOfManyWritersRestsAfterAnOutageAndThenKeepsItsOrder() throws Throwable {
+    Executable cut = cuttable();
+    BatchWriter writer = clients.of("app").newWriter(Clients.PUT, Duration.ZERO, 1000);
+    send(writer, List.of(), "first", 1, 2).get();
+    long before;
+    try (Connection holder = site.lock("SELECT FROM notes WHERE id = 1 FOR UPDATE")) {
+      before = lose(writer, cut);
+    }
+    CompletableFuture<Answer> faith = send(writer, List.of("religion"), "quaker", 3, 4);
+    CompletableFuture<Answer> weather = send(writer, List.of(), "rain", 4, 5);
+
+    assertThat(faith.get().label()).containsExactly("religion");
+    assertThat(Duration.ofNanos(System.nanoTime() - before))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(1250));
+    assertThat(weather.get().label()).isEmpty();
+    assertThat(site.admin("SELECT body FROM notes WHERE id > 2 ORDER BY id"))
+        .containsExactly("quaker", "rain", "rain");
+    assertThat(site.labelOf("notes", 5)).isEmpty();
+  }
+
+  @Test
+  void sendersWhomTheirOwnServiceMayNotJoinAreWrittenOnce() throws Exception {
+    site.create("CREATE TABLE t_counts (id bigint PRIMARY KEY, n int)");
+    site.mesh.apply("combinations:\n  - {all_of: [clicks, location], deny: [ads]}\n" + Site.POLICY);
+    BatchWriter counts =
+        clients
+            .of("ads")
+            .newWriter(
+                "INSERT INTO t_counts VALUES (?, 1) ON CONFLICT (id) DO UPDATE SET n = t_counts.n + 1");
+    List<String> labels = List.of("profile", "profile", "clicks", "location");
+    List<CompletableFuture<Answer>> all = new ArrayList<>();
+    try (AutoCloseable held = clients.holdPool("ads")) {
+      for (String label : labels) {
+        long id = all.size();
+        all.add(
+            clients.in(
+                "ads",
+                List.of(label),
+                client -> {
+                  BatchWriter.Batch batch = counts.newBatch();
+                  batch.add(id);
+                  return batch.send();
+                }));
+      }
+    }
+    for (int id = 0; id < labels.size(); id++) {
+      assertThat(all.get(id).get().label()).containsExactly(labels.get(id));
+      assertThat(site.labelOf("t_counts", id)).containsExactly(labels.get(id));
+    }
+    assertThat(site.admin("SELECT DISTINCT n FROM t_counts")).containsExactly("1");
+    assertThat(site.mesh.audit()).noneMatch(it -> it.kind() == AuditEvent.Kind.BLOCK);
+  }
+
+  @Test
+  void anErasureOrATighteningWhileTheyWaitBlocksOnlyItsOwnBatch() throws Exception {
+    String policy = "consent: {product: opt_out}\nsubjects: {ads_picks: id}\n" + Site.POLICY;
+    site.mesh.apply(policy);
+    BatchWriter picks = clients.of("app").newWriter(PICK);
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(picks)) {
+      all =
+          List.of(
+              send(picks, List.of("clicks"), "erased", 1),
+              send(picks, List.of("location"), "forbidden", 2),
+              send(picks, List.of("clicks"), "kept", 3));
+      site.mesh.chooseAsync(List.of(Choice.erase("1"))).join();
+      site.mesh.apply(Site.tighter(policy));
+    }
+    assertThat(Clients.failureOf(all.get(0))).isInstanceOf(BlockedException.class);
+    assertThat(Clients.failureOf(all.get(1))).isInstanceOf(BlockedException.class);
+    assertThat(all.get(2).get().label()).containsExactly("clicks");
+    assertThat(site.admin("SELECT body FROM ads_picks WHERE id > 0")).containsExactly("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLargeBatchThatWaitsForALockLeavesNoRowAfterAnErasureOrATightening(boolean erases)
+      throws Exception {
+    String policy =
+        "consent: {product: opt_out}\nsubjects: {ads_picks: id, members: id}\n" + Site.POLICY;
+    site.mesh.apply(policy);
+    BatchWriter picks = clients.of("app").newWriter(PICK);
+    send(picks, List.of("location"), "first", 1, 2).get();
+    CompletableFuture<Answer> batch;
+    Future<?> erasure = CompletableFuture.completedFuture(null);
+    try (Connection operator = site.operator()) {
+      try (Connection holder = site.lock("SELECT FROM ads_picks WHERE id = 1 FOR UPDATE")) {
+        batch = send(picks, List.of("location"), "late", LongStream.range(1, 1000).toArray());
+        awaitALock();
+        if (erases) {
+          site.mesh.erase(7);
+          Policy now = site.mesh.enforcer("app").gate().policy();
+          erasure = site.inBackground(() -> new Erasure(operator, now).erase("7", "ops", it -> {}));
+        } else {
+          site.mesh.apply(Site.tighter(policy));
+        }
+      }
+      erasure.get();
+    }
+    if (erases) {
+      var unused = batch.exceptionally(failure -> new Answer(List.of(), List.of())).get();
+    } else {
+      assertThat(Clients.failureOf(batch)).isInstanceOf(BlockedException.class);
+    }
+    assertThat(site.admin("SELECT id FROM ads_picks WHERE id = 7")).isEmpty();
+  }
+
+  @Test
+  void aMarkAndACategoryEachStayInTheirOwnRow() throws Exception {
+    site.mesh.apply("consent: {ads: opt_out}\nsubjects: {notes: id}\n" + Site.POLICY);
+    List<CompletableFuture<Answer>> all;
+    try (AutoCloseable stalled = stall(notes)) {
+      all =
+          List.of(
+              sendOfMembers(notes, own(3), new long[] {4, 1}),
+              send(notes, List.of(), "rain", 5),
+              send(notes, List.of("religion"), "quaker", 6));
+    }
+    assertThat(all.get(1).get().label()).isEmpty();
+    all.forEach(CompletableFuture::join);
+    site.mesh.withdraw(1, "ads");
+
+    assertThat(
+            site.ask("ads", "SELECT body FROM notes WHERE id BETWEEN 3 AND 5 ORDER BY id").rows())
+        .containsExactly("of 3", "rain");
+    assertThat(site.labelOf("notes", 4)).containsExactly("clicks");
+    assertThat(site.labelOf("notes", 6)).containsExactly("religion");
   }
 
   private CompletableFuture<Answer> sendOfMembers(BatchWriter writer, long[]... keyAndMember) {

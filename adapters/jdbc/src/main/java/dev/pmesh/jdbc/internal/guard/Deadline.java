@@ -4,12 +4,16 @@ import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.protocol.HolderClock;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** What becomes of the transfers that a commit keeps in flight until its deadline. */
 public final class Deadline {
+  /** After so long, a write that commits by itself has locked all its rows, or can only fail. */
+  public static final Duration OF_SELF_COMMIT = SelfCommit.LIFE;
+
   private Deadline() {}
 
   /** A commit whose outcome is unknown stays in flight until its deadline, or for so long. */
