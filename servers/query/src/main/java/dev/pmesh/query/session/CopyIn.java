@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.postgresql.core.Oid;
 
 /** {@code COPY ... FROM STDIN}, as batches of guarded inserts in the client's transaction. */
 record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
@@ -35,7 +36,9 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
       if (type != null) {
         types.set(values.size(), PgType.TEXT);
       }
-      values.add(type == null ? "?" : asColumn("?", type));
+      // The driver drops its connection if a failed row has a bytea that it cannot print.
+      String plain = column.oid() == Oid.BYTEA ? "?::text::bytea" : "?";
+      values.add(type == null ? plain : asColumn("?", type));
     }
     String atOnce = SelfReferencingLoad.source(connection, columns.described(), copy.binary);
     String sql =
@@ -76,7 +79,7 @@ record CopyIn(Conversation with, Command command, Copy copy, Zone zone) {
     long chars = 0;
     for (List<Argument> row = rows.next(); row != null; row = rows.next()) {
       for (int i = 0; i < row.size(); i++) {
-        if (values.get(i).equals("?")) {
+        if (values.get(i).startsWith("?")) {
           row.get(i).bindForColumn(insert, i + 1);
         } else {
           row.get(i).bind(insert, i + 1);
