@@ -25,6 +25,7 @@ A star over a view was printed as it stood, and showed the hidden column in the 
 
 Leaving her out under a negation, or inside a subquery that sums up, can add rows. That is right if the answer is one that a database without her would give, and wrong if another row still names her: an audience less those who opted out of mail would gain her.
 So each such scan is filtered only if all the statement's rows come from tables that are filtered too, or hold nobody's data. Telling negations from totals would not do, since `count(*) = 0` is both.
+Nor may the scan's member column be [compared with anything but member columns](bugs/her-absence-adds-her-id.md).
 A row with a mark or with no member blocks it, as nobody has refused that.
 
 `TwoWorldsOfConsentTest` asks each query twice. With an unused list of values in front, no row may be false of her, as before. Without, the answer must equal plain SQL's on the other members.

@@ -72,6 +72,10 @@ class WithdrawnMembersTest extends OnDatabase {
         "Cy");
     assertRows("SELECT name FROM members WHERE id = 2", "Bo");
     assertBlocked(() -> site.ask("ads", "SELECT name FROM members WHERE id = ?", 1));
+    // Her like of Bo does not count. But she must not seem to be one who has liked nobody.
+    assertRows("SELECT name FROM members WHERE id NOT IN (SELECT liked FROM t_likes)", "Bo");
+    assertBlocked(
+        () -> site.ask("ads", "SELECT liked FROM t_likes EXCEPT SELECT member FROM t_likes"));
     assertBlocked(() -> site.ask("ads", "SELECT name::int FROM members"));
     assertThat(site.ask("matcher", NAMES).rows()).hasSize(3);
 

@@ -110,6 +110,7 @@ public record Analysis(
                         s.omissible(),
                         changes.isEmpty() ? Map.of() : s.limits(),
                         s.ties(),
+                        s.matches(),
                         s.place()))
             .toList();
     return with(whole, false, renderer);

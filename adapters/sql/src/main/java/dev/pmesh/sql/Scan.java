@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param omissible whether leaving some of its rows out of a query only takes rows from the result,
  *     or from what the outermost SELECT sums up, numbers or limits, and locks no others
  * @param limits for any column, the values outside which its rows cannot influence the statement
+ * @param matches what the statement compares each column's values with, wherever they are handed:
+ *     another scan's column, or {@link Tie#ANYTHING}. To list, count, group or sort them is no
+ *     match
  */
 public record Scan(
     int index,
@@ -27,6 +30,7 @@ public record Scan(
     boolean omissible,
     Map<String, KeyRange> limits,
     List<Tie> ties,
+    Set<Tie> matches,
     Place place) {
 
   /** In the first two, each row of the result has one row of the scan at most. */
@@ -67,6 +71,9 @@ public record Scan(
 
     /** As {@link #COPIED}, but they may give it values too. */
     public static final int MIXED = -3;
+
+    /** In a match: a constant, a computed value, or whatever an expression of the column meets. */
+    public static final int ANYTHING = -4;
   }
 
   public enum Clause {

@@ -57,8 +57,12 @@ class TwoWorldsOfConsentTest {
             Draft draft = new Draft(dice, schema, campaign.catalogue, focus, dice.percent(60));
             Mode mode = dice.percent(70) ? Mode.AUTO_COMMIT : Mode.READ_COMMITTED;
             Call call = draft.call(new Queries(draft).query(), 1);
+            int before = answered - answeredWithNoList;
             compare(one, other, schema, mode, call, false);
             compare(one, other, schema, mode, call.withSql(withListedRows(call.sql())), true);
+            assertThat(answered - answeredWithNoList)
+                .as("answered only with a list: " + call.sql())
+                .isLessThanOrEqualTo(before);
           }
         }
       }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Expressions {
   private static final Set<String> SYSTEM_COLUMNS =
       Vocabulary.words("cmax cmin ctid tableoid xmax xmin");
+  private static final Set<Clause> LISTS =
+      Set.of(Clause.SELECT, Clause.GROUP_BY, Clause.WINDOW, Clause.ORDER_BY);
 
   private final Outline outline;
   private final Queries queries;
@@ -50,6 +52,7 @@ final class Expressions {
     Omissions omissions = queries.trace.omissions;
     // Not recursive, as a chain of operators is a deep tree.
     Deque<SqlNode> pending = new ArrayDeque<>();
+    Operands operands = new Operands(queries);
     if (expression != null) {
       pending.push(expression);
     }
@@ -63,21 +66,28 @@ final class Expressions {
         }
       }
       if (node instanceof SqlIdentifier) {
-        reference(outline.bind(node), scope, clause);
+        reference(node, scope, clause, operands);
       } else if (node.isA(SqlKind.QUERY)) {
         int start = omissions.next();
         subqueryColumns.put(node, queries.bind(node, scope));
+        operands.subquery(node);
         if (!monotone.contains(node)) {
           omissions.forbid(start);
         }
       } else if (node instanceof SqlNodeList list) {
         pushAll(list, pending);
       } else if (node instanceof SqlCall call) {
+        operands.call(call);
         pushAll(call.getOperandList(), pending);
       } else if (!(node instanceof SqlLiteral)) {
         throw UntraceableException.unsupported(node.getKind().toString());
       }
     }
+    if (expression != null && LISTS.contains(clause)) {
+      (expression instanceof SqlNodeList list ? list : List.of(expression))
+          .forEach(operands::spare);
+    }
+    operands.settle();
   }
 
   private static void pushAll(List<? extends @Nullable SqlNode> nodes, Deque<SqlNode> pending) {
@@ -89,7 +99,8 @@ final class Expressions {
     }
   }
 
-  private void reference(Leaf leaf, Scope scope, Clause clause) {
+  private void reference(SqlNode name, Scope scope, Clause clause, Operands operands) {
+    Leaf leaf = outline.bind(name);
     if (leaf.role() == Role.STAR) {
       if (leaf.parts().isEmpty()) {
         throw outline.template().tokens().errorAt(leaf.span().from());
@@ -99,6 +110,7 @@ final class Expressions {
       Field field = scope.findField(leaf.parts());
       if (field != null) {
         field.read(clause);
+        operands.column(name, field);
         if (scope.reaches(field)) {
           outline.template().replace(leaf.span(), field.sql());
         } else {
@@ -126,6 +138,8 @@ final class Expressions {
       throw UntraceableException.unsupported("a whole row of a table with column aliases");
     }
     input.fields().forEach(field -> field.read(clause));
+    Matches matches = queries.trace.matches;
+    input.fields().forEach(field -> matches.withAnything(matches.of(field)));
     queries.trace.lineage.forget(input);
     if (input.use() != null) {
       input.use().enclose(true);

@@ -112,6 +112,7 @@ final class From {
       conditions.equate(fromLeft.get(i).compared(), fromRight.get(i).compared());
       conditions.equate(fromRight.get(i).compared(), fromLeft.get(i).compared());
       left.fields.add(i, merge(join.getJoinType(), fromLeft.get(i), fromRight.get(i)));
+      trace.matches.merge(left.fields.get(i), fromLeft.get(i), fromRight.get(i));
     }
     if (join.isNatural()) {
       left.encloseTables();

@@ -32,9 +32,11 @@ final class Lineage {
   private final Map<Omissions.Feed, Input> firstUses = new HashMap<>();
 
   private final ColumnLineage columns;
+  private final Matches matches;
 
-  Lineage(ColumnLineage columns) {
+  Lineage(ColumnLineage columns, Matches matches) {
     this.columns = columns;
+    this.matches = matches;
   }
 
   private record Inner(Select select, Outline outline, int name) {}
@@ -62,6 +64,7 @@ final class Lineage {
    */
   Input note(Input item, SqlNode query, Queries binder, int name) {
     columns.derive(item);
+    matches.derive(item, query);
     if (isUngrouped(query)) {
       note(item, new Inner(Objects.requireNonNull(binder.lastSelect), binder.outline, name));
     }
@@ -78,6 +81,7 @@ final class Lineage {
   /** Call once a query of WITH has been bound. */
   void define(Omissions.Feed common, SqlNode query, Queries binder) {
     columns.define(common);
+    matches.define(common, query);
     if (isUngrouped(query) && !firstUses.containsKey(common)) {
       unused.put(common, Objects.requireNonNull(binder.lastSelect));
     }
@@ -86,6 +90,7 @@ final class Lineage {
   /** Call for each use of that. With two, the column's name would be ambiguous. */
   Input use(Omissions.Feed common, Input item, Outline outline, int name) {
     columns.use(common, item);
+    matches.use(common, item);
     Input first = firstUses.putIfAbsent(common, item);
     Select query = unused.remove(common);
     if (first != null) {

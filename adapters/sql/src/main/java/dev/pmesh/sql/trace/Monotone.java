@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -50,13 +51,17 @@ record Monotone(Outline outline, Expressions expressions) {
   private boolean comparesWithAny(SqlCall call) {
     return call.isA(SqlKind.BINARY_COMPARISON)
         && !call.operand(0).isA(SqlKind.BINARY_COMPARISON)
-        && call.operand(1) instanceof SqlCall right
-        && right.getKind() == SqlKind.TIMES
-        && right.operand(0) instanceof SqlIdentifier quantifier
-        && (begins(outline.leaf(quantifier), "any") || begins(outline.leaf(quantifier), "some"));
+        && isQuantified(call.operand(1), "any", "some");
   }
 
-  private boolean calls(SqlNode node, String word) {
+  boolean isQuantified(SqlNode node, String... words) {
+    return node instanceof SqlCall call
+        && call.getKind() == SqlKind.TIMES
+        && call.operand(0) instanceof SqlIdentifier quantifier
+        && Stream.of(words).anyMatch(word -> begins(outline.leaf(quantifier), word));
+  }
+
+  boolean calls(SqlNode node, String word) {
     Leaf function = expressions.function(node);
     return function != null && begins(function, word);
   }

@@ -56,16 +56,22 @@ final class Queries {
     if (query instanceof SqlOrderBy ordered) {
       List<SqlNode> items = new ArrayList<>(ordered.orderList);
       items.addAll(order);
-      return bind(ordered.query, items, scope);
+      return bindAs(query, ordered.query, items, scope);
     }
     if (query instanceof SqlWith with) {
-      return bind(with.body, order, define(with, scope));
+      return bindAs(query, with.body, order, define(with, scope));
     }
     if (query instanceof SqlSelect select) {
       Select binder = new Select(this, scope);
       List<String> columns = binder.bind(select, order);
       lastSelect = binder;
       trace.columns.select(binder, columns.size());
+      trace.matches.give(
+          query,
+          IntStream.range(0, columns.size())
+              .mapToObj(binder::field)
+              .map(trace.matches::of)
+              .toList());
       return columns;
     }
     List<String> columns =
@@ -79,6 +85,12 @@ final class Queries {
     List<Set<Field.Origin>> origins = trace.columns.last();
     order.forEach(item -> new Select(this, rows).orderItem(item, columns));
     trace.columns.resume(origins);
+    return columns;
+  }
+
+  private List<String> bindAs(SqlNode query, SqlNode body, List<SqlNode> order, Scope scope) {
+    List<String> columns = bind(body, order, scope);
+    trace.matches.give(query, trace.matches.of(body));
     return columns;
   }
 
@@ -127,6 +139,11 @@ final class Queries {
             "each arm of a set operation must have the same number of columns");
       }
       trace.columns.combine(earlier);
+      trace.matches.give(
+          operation,
+          trace.matches.compare(
+              trace.matches.of(operation.<SqlNode>operand(0)),
+              trace.matches.of(operation.<SqlNode>operand(1))));
       // An INTERSECT that follows belongs to what is subtracted.
       subtracted |= operation.getKind() == SqlKind.EXCEPT;
       if (subtracted) {

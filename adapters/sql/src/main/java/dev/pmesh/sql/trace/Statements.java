@@ -323,12 +323,13 @@ public final class Statements {
           !whole.contains(use.feed) && (!trace.locking() || use.isFilteredInWhere());
       scans.add(
           kind == Kind.EXPLAIN
-              ? use.finish(null, omissible, Map.of(), List.of())
+              ? use.finish(null, omissible, Map.of(), List.of(), trace.matches.of(use))
               : use.finish(
                   trace.ranges.of(use),
                   omissible,
                   trace.ranges.limitsOf(use),
-                  List.copyOf(ties.get(use))));
+                  List.copyOf(ties.get(use)),
+                  trace.matches.of(use)));
     }
     boolean keyJoined =
         extensible && trace.innerJoinsOfTables() && trace.ranges.joinedOnKeys(trace.uses);

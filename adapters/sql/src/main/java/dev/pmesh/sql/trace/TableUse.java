@@ -110,10 +110,12 @@ final class TableUse {
       @Nullable KeyRange range,
       boolean omissible,
       Map<String, KeyRange> limits,
-      List<Scan.Tie> ties) {
+      List<Scan.Tie> ties,
+      Set<Scan.Tie> matches) {
     Map<String, Set<Clause>> uses =
         ImmutableMap.copyOf(Maps.transformValues(columns, Sets::immutableEnumSet));
-    scan = new Scan(index, table, alias, uses, range, target, omissible, limits, ties, place);
+    scan =
+        new Scan(index, table, alias, uses, range, target, omissible, limits, ties, matches, place);
     return scan;
   }
 

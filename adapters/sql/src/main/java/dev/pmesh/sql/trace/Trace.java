@@ -26,7 +26,8 @@ final class Trace {
   final List<Change> changes = new ArrayList<>();
   final KeyRanges ranges = new KeyRanges();
   final ColumnLineage columns = new ColumnLineage();
-  final Lineage lineage = new Lineage(columns);
+  final Matches matches = new Matches();
+  final Lineage lineage = new Lineage(columns, matches);
   final Groups groups = new Groups();
   final Omissions omissions = new Omissions();
 

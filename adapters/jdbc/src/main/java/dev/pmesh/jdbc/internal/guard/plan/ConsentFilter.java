@@ -298,23 +298,45 @@ public final class ConsentFilter {
     // Rows that matter only beside those of the same member go with them, even under a negation.
     addTied(plan, others, byRows);
     if (screen.isNeeded() && (query || copies) && hasOnlyFilteredRows(sources)) {
-      for (Scan scan : analysis.scans()) {
-        Whose whose = open.get(scan);
-        // A statement that lists members here would take their absence for a fact about them.
-        if (whose != null
-            && !scan.target()
-            && !byRows.containsKey(scan.index())
-            && !listsMembers(scan, whose)) {
-          byRows.put(scan.index(), whose);
-          whole.add(scan.index());
-          leaders.add(scan);
-          addTied(plan, others, byRows);
-        }
-      }
+      filterTheRest(others, sources);
     }
     open.keySet().removeIf(scan -> byRows.containsKey(scan.index()));
     open.forEach(
         (scan, whose) -> known.merge(table(scan.index()), ofPinned(scan, whose), Subjects::join));
+  }
+
+  /** Unless the statement could take a member's absence from one of them for a fact about her. */
+  private void filterTheRest(Map<Integer, Whose> open, Footprint.Sources sources) {
+    Map<Integer, Whose> all = new TreeMap<>(byRows);
+    List<Scan> untied = new ArrayList<>();
+    open.forEach(
+        (index, whose) -> {
+          Scan scan = analysis.scans().get(index);
+          if (!scan.target() && !all.containsKey(index) && !listsMembers(scan, whose)) {
+            all.put(index, whose);
+            untied.add(scan);
+            addTied(plan, open, all);
+          }
+        });
+    if (Sets.difference(all.keySet(), byRows.keySet()).stream()
+        .allMatch(scan -> matchesOnlyMembers(scan, sources))) {
+      byRows.putAll(all);
+      leaders.addAll(untied);
+      untied.forEach(scan -> whole.add(scan.index()));
+    }
+  }
+
+  /** Any other value may be her id, as in the row of one who likes her, and stay when she goes. */
+  private boolean matchesOnlyMembers(int scan, Footprint.Sources sources) {
+    return analysis.scans().get(scan).matches().stream()
+        .filter(match -> namesMembers(scan, match.column(), sources))
+        .allMatch(match -> namesMembers(match.scan(), match.leader(), sources));
+  }
+
+  private boolean namesMembers(int scan, String column, Footprint.Sources sources) {
+    Whose whose =
+        scan < 0 || analysis.scans().get(scan).target() ? null : sources.whose().get(table(scan));
+    return whose != null && whose.column().equals(column);
   }
 
   private static boolean listsMembers(Scan scan, Whose whose) {
