@@ -45,3 +45,14 @@ They rise before each commit, so a copy that was read after a table's metadata f
 
 `no_agent` is a key of the service's entry, and an enforcer that does without the agent has no lease under a policy that lacks it. The entry `trino` has it by default, since the engine cannot run otherwise; its owners are asked all the same.
 The sidecar runs only the mesh's own code, and needs none. Nor does a test's mesh, so adapters' contracts run as before.
+
+## What an independent tester (a model) found
+
+- A `CASE` cannot fail, but it chooses whether its branch runs. `CASE WHEN faith = 'x' THEN cast(name AS int) END` let the faith decide whether a row was written. Each value now says whether it can fail, also through aliases and coercions, and whatever meets such a value labels the rows.
+- An erasure deleted product 7 from a table that had first been a copy of members. An inferred column now counts only while every write fills it with members' ids.
+- A condition inside `NOT EXISTS`, and a `UNION` inside `LATERAL`, tied two outer scans to one member. A tie now needs a scan of the scope that makes it.
+- An erased member's rows came back by an insert or a restore. Writers refuse them, and every scan of members leaves them out.
+- An empty folder of a partition kept her value in its name.
+- When her rows filled a file, the last manifest kept that file's bounds. Trino's `optimize_manifests` skips a lone manifest, so an erasure rewrites them itself.
+- A database's view hid the sources under it from copies and from running queries. A copy of one is refused, and a running query asks the guard again at each new version.
+- A worker's port gave its metrics, and so others' row counts, to anybody who sent a user's name. A crash inside `CREATE TABLE AS` left files that no erasure found.

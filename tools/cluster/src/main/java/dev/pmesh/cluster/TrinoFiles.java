@@ -96,6 +96,8 @@ record TrinoFiles(ClusterFolder folder, TrinoPlan plan, Path home, Properties st
     config.put("discovery.uri", coordinator());
     config.put("http-server.http.port", String.valueOf(plan.ports().get(node)));
     config.put("http-server.log.enabled", "false");
+    // Otherwise a worker shows anybody its metrics, which count the rows of others' queries.
+    config.put("http-server.authentication.allow-insecure-over-http", "false");
     config.put("internal-communication.shared-secret", secret);
     config.put(
         "plugin.dir",

@@ -58,7 +58,10 @@ final class StockTrino implements AutoCloseable {
             guarded,
             etc,
             "config.properties",
-            Set.of("http-server.authentication.type", "http-server.process-forwarded"),
+            Set.of(
+                "http-server.authentication.type",
+                "http-server.authentication.allow-insecure-over-http",
+                "http-server.process-forwarded"),
             Map.of(
                 "plugin.dir",
                 plugin.getParent().toString(),
@@ -70,8 +73,14 @@ final class StockTrino implements AutoCloseable {
             guarded,
             etc,
             "catalog/lake.properties",
-            Set.of("pmesh.labels"),
-            Map.of("connector.name", "iceberg"));
+            Set.of("pmesh.labels", "pmesh.folder"),
+            Map.of(
+                "connector.name",
+                "iceberg",
+                "fs.local.enabled",
+                "true",
+                "local.location",
+                mesh.cluster().resolve("lake").toString()));
         String command = Files.readString(Path.of("/proc", process.get("pid").asText(), "cmdline"));
         nodes.add(
             Child.start(

@@ -32,6 +32,7 @@ final class Tpc {
                 .replaceAll("(?i)interval (\\d+) days?", "INTERVAL '$1' DAY")
                 .replaceAll("(?i)(?<!date |cast\\()('\\d{4}-\\d\\d?-\\d\\d?')", "DATE $1")
                 .replace("cast(DATE ", "cast(")
+                .replaceAll("c_last_review_date\\b", "c_last_review_date_sk")
                 .replaceAll(";\\s*$", ""));
       }
     }

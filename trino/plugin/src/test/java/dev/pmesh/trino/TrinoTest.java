@@ -10,6 +10,7 @@ import dev.pmesh.protocol.tls.Credentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -93,6 +94,7 @@ class TrinoTest {
           eu,
           "CREATE TABLE profiles AS SELECT g::bigint id, 'c' || g % 5 city, 'f' || g % 3 faith FROM generate_series(1, 5000) g");
       Mesh.run(eu, "ALTER TABLE profiles ADD PRIMARY KEY (id)");
+      Mesh.run(eu, "CREATE VIEW towns AS SELECT city town FROM profiles");
       Mesh.run(eu, "CREATE TABLE notes (id int PRIMARY KEY, body text)");
       Mesh.run(
           us,
@@ -246,6 +248,23 @@ class TrinoTest {
     assertThat(mesh.sql("analyst", "SELECT count(name) FROM mart_names")).containsExactly("100");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      1 | CASE WHEN faith = 'none' THEN cast(name AS int) END v FROM members
+      2 | coalesce(faith, fail('x')) v FROM members
+      3 | if(faith = 'none', x) v FROM (SELECT *, cast(name AS int) x FROM members)
+      4 | if(faith = 'none', DECIMAL '99999999999999999999999999999999999999', 0.5) v FROM members
+      """)
+  void aColumnThatChoosesWhetherAnotherValueFailsLabelsTheRows(int number, String rest)
+      throws SQLException {
+    mesh.sql("etl", "CREATE TABLE chooses_" + number + " AS SELECT id, " + rest);
+    mesh.assertBlocked("analyst", "SELECT id FROM chooses_" + number);
+  }
+
   @Test
   void labelsOutliveRenamesTimeTravelAndCompaction() throws SQLException {
     mesh.sql("etl", "CREATE TABLE renamed AS SELECT 1 id, 'a' name, 'quaker' faith");
@@ -274,14 +293,23 @@ class TrinoTest {
 
   /** Last, as the guard then adds that category to all that it reads, until Trino restarts. */
   @Test
-  @Order(Order.DEFAULT + 3)
-  void aCopyFollowsASourceThatGainsACategoryLater() throws IOException, SQLException {
+  @Order(Order.DEFAULT + 4)
+  void copiesAndRunningQueriesFollowASourceThatGainsACategory() throws Exception {
+    Pages running =
+        new Pages(
+            mesh,
+            "analyst",
+            "SELECT town, n FROM (SELECT DISTINCT town FROM eu.public.towns) CROSS JOIN UNNEST(sequence(1, 9000)) t(n) CROSS JOIN UNNEST(sequence(1, 9000)) u(m)");
+    running.untilRows();
     mesh.sql(
         "etl",
         "CREATE TABLE survey AS SELECT 1 id, 'halal' diet",
         "CREATE TABLE survey_copy AS SELECT id, diet d FROM survey");
     assertThat(mesh.sql("analyst", "SELECT d FROM survey_copy")).containsExactly("halal");
-    String policy = mesh.edit("  etl: []\n", "  etl: []\n  lake.dw.survey.diet: [religion]\n");
+    String policy =
+        mesh.edit(
+            "  etl: []\n",
+            "  etl: []\n  lake.dw.survey.diet: [religion]\n  profiles.city: [religion]\n");
     mesh.pmesh(
         "policy",
         "waive",
@@ -292,6 +320,7 @@ class TrinoTest {
         "-m",
         "the lake follows its sources");
     mesh.pmesh("policy", "apply", policy);
+    assertThat(running.untilError()).contains("blocked by policy");
     mesh.assertBlocked("analyst", "SELECT d FROM survey_copy");
     assertThat(mesh.sql("analyst", "SELECT id FROM survey_copy")).containsExactly("1");
   }
@@ -328,7 +357,10 @@ class TrinoTest {
     mesh.sql("etl", "CREATE TABLE sampled AS SELECT 1 a, 2 b, 3 c, 4 d");
     Path newest;
     try (Stream<Path> all = Files.list(mesh.cluster().resolve("lake/labels"))) {
-      newest = all.max(Comparator.comparing(file -> file.toFile().lastModified())).orElseThrow();
+      newest =
+          all.filter(Files::isRegularFile)
+              .max(Comparator.comparing(file -> file.toFile().lastModified()))
+              .orElseThrow();
     }
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(newest))) {
       Resources.copy(Resources.getResource("labels-1.json"), out);
@@ -355,7 +387,8 @@ class TrinoTest {
       SET SESSION query_max_scan_physical_bytes = '1kB' | the session property
       SET SESSION AUTHORIZATION matcher | cannot impersonate
       DELETE FROM eu.public.profiles | read-only
-      DROP SCHEMA dw CASCADE | Drop each first
+      CREATE TABLE towns AS SELECT * FROM eu.public.towns | Copy from those tables
+          DROP SCHEMA dw CASCADE | Drop each first
       SELEKT 1 | line 1:1: mismatched input
       """)
   void whatCannotBeTracedIsRefusedWithTheCause(String sql, String cause) {
@@ -464,6 +497,12 @@ class TrinoTest {
         "CREATE TABLE tied AS SELECT p.city, m.id who, m.name FROM members m JOIN eu.public.profiles p ON p.id = m.id",
         "CREATE TABLE untied AS SELECT a.id, b.name FROM members a JOIN members b ON b.id = a.id + 1");
     mesh.sql(
+        "etl",
+        "CREATE TABLE filled (id bigint, name varchar)",
+        "INSERT INTO filled SELECT id, name FROM members",
+        "CREATE TABLE untied_2 AS SELECT a.id, b.name FROM members a, members b WHERE NOT EXISTS (SELECT 1 FROM (VALUES 1) x(i) JOIN (VALUES 1) y(i) ON a.id = b.id)",
+        "CREATE TABLE untied_3 AS SELECT a.id, b.name FROM members a, members b, LATERAL (SELECT a.id x UNION ALL SELECT b.id)");
+    mesh.sql(
         "ads",
         "CREATE TABLE totals AS SELECT count(*) n FROM members",
         "CREATE TABLE batch AS SELECT name FROM members");
@@ -486,6 +525,7 @@ class TrinoTest {
         .containsExactly("99 99");
     assertThat(mesh.sql("ads", "SELECT count(*) FROM members WHERE if(id = 7, fail(name), true)"))
         .containsExactly("99");
+    assertThat(mesh.sql("ads", "SELECT count(*) FROM filled")).containsExactly("99");
     assertThat(mesh.sql("ads", "SELECT count(*) FROM tied")).containsExactly("99");
     assertThat(mesh.sql("ads", "SELECT count(*) FROM eu.public.profiles")).containsExactly("4999");
     assertThat(mesh.sql("ads", "SELECT n FROM totals")).containsExactly("100");
@@ -506,6 +546,8 @@ class TrinoTest {
     mesh.assertBlocked(
         "ads",
         "SELECT name FROM untied",
+        "SELECT name FROM untied_2",
+        "SELECT name FROM untied_3",
         "SELECT name FROM batch",
         "SHOW STATS FOR (SELECT id FROM members)",
         "SELECT * FROM \"swipes$partitions\"",
@@ -514,7 +556,7 @@ class TrinoTest {
 
   @Test
   @Order(Order.DEFAULT + 2)
-  void anErasureReachesCopiesOldSnapshotsAndFiles() throws IOException, SQLException {
+  void anErasureReachesCopiesOldSnapshotsAndFiles() throws Exception {
     mesh.sql(
         "etl",
         mesh.sql(
@@ -526,7 +568,11 @@ class TrinoTest {
         "CREATE TABLE plain WITH (compression_codec = 'NONE') AS SELECT name, id FROM members",
         "CREATE TABLE deleted WITH (compression_codec = 'NONE') AS SELECT * FROM plain",
         "DELETE FROM deleted WHERE id = 99",
-        "CREATE TABLE unnamed AS SELECT count(*) n FROM members");
+        "CREATE TABLE unnamed AS SELECT count(*) n FROM members",
+        "CREATE TABLE parted WITH (partitioning = ARRAY['name']) AS SELECT id, name FROM members WHERE id > 97",
+        "CREATE TABLE solo AS SELECT id, name FROM members WHERE id = 99",
+        "CREATE TABLE products AS SELECT id FROM members",
+        "CREATE OR REPLACE TABLE products AS SELECT BIGINT '99' id");
     String before =
         mesh.sql(
                 "etl",
@@ -534,29 +580,78 @@ class TrinoTest {
             .get(0);
     assertThat(mesh.tryPmesh("consent", "show", "99").output()).contains("1 in lake.dw.plain");
     assertThat(filesWith("name-99.")).isNotEmpty();
+    Pages failed =
+        new Pages(
+            mesh,
+            "etl",
+            "CREATE TABLE lake.dw.failed AS SELECT if(id = 1, fail('no'), id) id FROM lake.dw.members");
+    assertThat(failed.untilError()).isEqualTo("no");
+    // Such a file is left if one worker has finished when another fails.
+    try (Stream<Path> notes = Files.list(mesh.cluster().resolve("lake/labels/unfinished"))) {
+      String folder =
+          notes
+              .map(TrinoTest::contents)
+              .filter(text -> text.contains("/failed"))
+              .findAny()
+              .orElseThrow();
+      Files.writeString(
+          Files.createDirectories(mesh.cluster().resolve(folder.replace("local://", "lake")))
+              .resolve("left.parquet"),
+          "name-99.");
+    }
 
     Mesh.Ran erased = mesh.tryPmesh("consent", "erase", "99");
 
     assertThat(erased.code()).isEqualTo(1);
     assertThat(erased.output())
         .contains(
-            "1 in lake.dw.members", "1 in lake.dw.plain", "lake.dw.unnamed may have members' data");
+            "1 in lake.dw.members",
+            "1 in lake.dw.plain",
+            "lake.dw.unnamed may have members' data",
+            "lake.dw.products may have members' data");
+    assertThat(mesh.sql("etl", "SELECT id FROM products")).containsExactly("99");
     assertThat(filesWith("name-99.")).isEmpty();
     assertThat(filesWith("name-98.")).isNotEmpty();
     assertThat(mesh.sql("etl", "SELECT count(*) FROM plain")).containsExactly("99");
     assertThatThrownBy(() -> mesh.sql("etl", "SELECT * FROM plain FOR VERSION AS OF " + before))
         .hasMessageContaining("does not exist");
-    mesh.sql("etl", "DROP TABLE unnamed");
+    for (String again :
+        List.of(
+            "INSERT INTO members (id) VALUES 99",
+            "MERGE INTO members m USING (VALUES 99) v(id) ON m.id = v.id WHEN NOT MATCHED THEN INSERT (id) VALUES (v.id)",
+            "CREATE TABLE swipes AS SELECT '99' member")) {
+      assertThatThrownBy(() -> mesh.sql("etl", again), again)
+          .hasMessageContaining("is an erased member's");
+    }
+    mesh.sql(
+        "etl",
+        "INSERT INTO members (id) VALUES 101",
+        "UPDATE members SET name = 'x' WHERE id = 101",
+        "DROP TABLE unnamed",
+        "DROP TABLE products",
+        "DROP TABLE plain",
+        "DROP TABLE parted");
     assertThat(mesh.pmesh("consent", "erase", "--again"))
         .contains("lake: 0 rows in 0 of 3 tables, complete");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 3)
+  void nobodyReadsAnErasedMemberWhomTheLakeStillHas() throws SQLException {
+    mesh.sql("etl", "CREATE TABLE swipes AS SELECT * FROM (VALUES '50', '050', NULL) t(member)");
+    assertThat(mesh.tryPmesh("consent", "erase", "50", "--trino", mesh.shard(0)).output())
+        .contains("does not answer");
+    assertThat(mesh.sql("etl", "SELECT member FROM swipes"))
+        .containsExactlyInAnyOrder("050", "null");
   }
 
   /** Manifests have columns' bounds, and are compressed. */
   private static List<Path> filesWith(String text) throws IOException {
     List<Path> found = new ArrayList<>();
     try (Stream<Path> all = Files.walk(mesh.cluster().resolve("lake"))) {
-      for (Path file : all.filter(Files::isRegularFile).toList()) {
-        if (contents(file).contains(text)) {
+      for (Path file : all.toList()) {
+        if (file.toString().contains(text)
+            || (Files.isRegularFile(file) && contents(file).contains(text))) {
           found.add(file);
         }
       }
@@ -564,7 +659,15 @@ class TrinoTest {
     return found;
   }
 
-  private static String contents(Path file) throws IOException {
+  private static String contents(Path file) {
+    try {
+      return decoded(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String decoded(Path file) throws IOException {
     var bytes = new ByteArrayOutputStream();
     if (file.toString().endsWith(".avro")) {
       try (var blocks =

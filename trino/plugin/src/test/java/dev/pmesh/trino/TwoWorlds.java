@@ -49,7 +49,7 @@ final class TwoWorlds {
       List<String> history = new ArrayList<>();
       for (int step = 0; step < steps; step++) {
         String target =
-            step < 2 || random.nextBoolean() ? "t" + step : pick(tables.subList(1, tables.size()));
+            step < 2 || random.nextInt(3) > 0 ? "t" + step : pick(tables.subList(1, tables.size()));
         List<String> write = write(target, step < 2);
         history.addAll(write);
         for (String each : write) {
@@ -130,7 +130,7 @@ final class TwoWorlds {
     String from = nests && random.nextInt(4) == 0 ? "(" + select(false) + ")" : source();
     String plain =
         "SELECT x.id, %s a, %s b, %s n FROM %s x"
-            .formatted(text("x"), text("x"), number("x"), from);
+            .formatted(text("x"), random.nextBoolean() ? "x.b" : text("x"), number("x"), from);
     return switch (random.nextInt(13)) {
       case 0 -> plain + " WHERE " + condition("x");
       case 1 ->
@@ -171,8 +171,11 @@ final class TwoWorlds {
   }
 
   private String text(String of) {
-    return switch (random.nextInt(12)) {
-      case 0, 1, 2 -> of + ".b";
+    return switch (random.nextInt(16)) {
+      case 0 -> of + ".b";
+      case 2 ->
+          "if(%s.%s = 'v0', if(%1$s.id = 3, fail('three')), 'v1')"
+              .formatted(of, pick(List.of("a", "b")));
       case 3 -> "upper(%s.%s)".formatted(of, pick(List.of("a", "b")));
       case 4 ->
           "CASE WHEN %s.%s = 'v1' THEN 'v2' ELSE %1$s.a END".formatted(of, pick(List.of("a", "b")));
@@ -197,7 +200,7 @@ final class TwoWorlds {
   }
 
   private String source() {
-    return random.nextInt(3) == 0
+    return random.nextBoolean()
         ? "members"
         : pick(Stream.concat(tables.stream(), views.stream()).toList());
   }

@@ -31,7 +31,9 @@ public final class LakeDoctor {
       } else {
         examineBucket(URI.create(plan.lake()), TrinoNodes.storage(folder), problems);
       }
-      examineOwnPort(plan, problems);
+      for (int port : plan.ports()) {
+        examineOwnPort(port, problems);
+      }
     } catch (IOException e) {
       problems.add("cannot be examined: " + e);
     }
@@ -66,11 +68,10 @@ public final class LakeDoctor {
     }
   }
 
-  private static void examineOwnPort(TrinoPlan plan, List<String> problems) throws IOException {
+  private static void examineOwnPort(int port, List<String> problems) throws IOException {
     try {
-      if (!isDenied("http://127.0.0.1:" + plan.ports().get(0) + "/v1/query")) {
-        problems.add(
-            "Trino's own port " + plan.ports().get(0) + " answers strangers: run 'pmesh trino up'");
+      if (!isDenied("http://127.0.0.1:" + port + "/metrics")) {
+        problems.add("Trino's own port " + port + " answers strangers: run 'pmesh trino up'");
       }
     } catch (ConnectException stopped) {
       // Then it is no way in.

@@ -79,6 +79,17 @@ public record Column(String stored, String kind, Type type) implements ColumnHan
 
   /** A value as Trino keeps it, or null. */
   @Nullable Object read(ResultSet row, int index) throws SQLException {
+    try {
+      return convert(row, index);
+    } catch (ArithmeticException | IllegalArgumentException e) {
+      throw new TrinoException(
+          StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+          stored + " has a value, such as infinity, that Trino's " + type + " cannot hold",
+          e);
+    }
+  }
+
+  private @Nullable Object convert(ResultSet row, int index) throws SQLException {
     if (type instanceof VarcharType || type instanceof CharType) {
       String text = row.getString(index);
       return text == null
@@ -108,8 +119,7 @@ public record Column(String stored, String kind, Type type) implements ColumnHan
               : Decimals.encodeScaledValue(number, decimal.getScale())
           : TrinoNumber.from(number);
     } else if (kind.equals("numeric") && value != null) {
-      throw new TrinoException(
-          StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, stored + " has a value that is no number");
+      throw new ArithmeticException("not a number");
     } else if (value instanceof Float real) {
       return (long) Float.floatToIntBits(real);
     } else if (value instanceof UUID uuid) {

@@ -17,6 +17,7 @@ import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.policy.Label;
 import dev.pmesh.trino.query.Engine;
 import dev.pmesh.trino.query.Query;
+import dev.pmesh.trino.query.Refusals;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.classloader.ThreadContextClassLoader;
@@ -176,6 +177,23 @@ final class Database implements AutoCloseable {
             });
   }
 
+  private boolean isView(SchemaTableName name) {
+    return list(
+        connection ->
+            () -> {
+              try (ResultSet row =
+                  connection
+                      .getMetaData()
+                      .getTables(
+                          null,
+                          pattern(name.getSchemaName()),
+                          pattern(name.getTableName()),
+                          new String[] {"VIEW"})) {
+                return row.next();
+              }
+            });
+  }
+
   private static @Nullable String pattern(@Nullable String name) {
     return name == null ? null : name.replaceAll("[\\\\_%]", "\\\\$0");
   }
@@ -188,6 +206,12 @@ final class Database implements AutoCloseable {
     }
     List<Column> columns =
         query.checking(() -> columns(name.getSchemaName(), name.getTableName())).get(name);
+    if (query.request().target().isPresent() && query.checking(() -> isView(name))) {
+      throw Refusals.untraceable(
+          "a copy of the view "
+              + full
+              + " would not follow its tables' sources. Copy from those tables");
+    }
     return columns.isEmpty()
         ? null
         : query.source(

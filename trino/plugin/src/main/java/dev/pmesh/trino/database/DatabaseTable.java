@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,8 @@ final class DatabaseTable implements Source {
   private final Map<String, Label> columns = new HashMap<>();
   private Subjects subjects = Subjects.NOBODY;
   private boolean marked;
+
+  private final Set<Scan> scans = ConcurrentHashMap.newKeySet();
 
   DatabaseTable(Database database, Query query, SchemaTableName table, List<Column> all) {
     this.database = database;
@@ -104,6 +107,7 @@ final class DatabaseTable implements Source {
 
   /** Finds the labels that a scan would have, and reads no row. */
   void probe(Scan scan) {
+    scans.add(scan);
     Zone zone = newZone();
     try {
       query.check(
@@ -180,6 +184,12 @@ final class DatabaseTable implements Source {
       subjects = subjects.join(scanned.subjects());
       query.changed(this);
     }
+  }
+
+  /** Only the guard knows the sources under a view, or of a column's former names. */
+  @Override
+  public void refresh() {
+    List.copyOf(scans).forEach(this::probe);
   }
 
   @Override

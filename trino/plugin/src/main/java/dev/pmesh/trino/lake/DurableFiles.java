@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -55,11 +56,26 @@ final class DurableFiles {
     } else if (method.getName().startsWith("rename") || method.getName().startsWith("delete")) {
       for (Object argument : arguments) {
         for (Object place : argument instanceof Collection<?> many ? many : List.of(argument)) {
-          syncFoldersAbove(root.resolve(((Location) place).path()));
+          Path file = root.resolve(((Location) place).path());
+          removeEmptyPartitions(file.getParent());
+          syncFoldersAbove(file);
         }
       }
     }
     return result;
+  }
+
+  /** A partition's folder has its value in its name. */
+  private static void removeEmptyPartitions(@Nullable Path innermost) throws IOException {
+    try {
+      for (Path folder = innermost;
+          folder != null && String.valueOf(folder.getFileName()).contains("=");
+          folder = folder.getParent()) {
+        Files.deleteIfExists(folder);
+      }
+    } catch (DirectoryNotEmptyException inUse) {
+      // Nor are those above it empty.
+    }
   }
 
   private void syncFoldersAbove(Path file) throws IOException {

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.inject.Inject;
 import dev.pmesh.trino.query.Engine;
 import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoFileSystemFactory;
 import io.trino.plugin.iceberg.IcebergMetadata;
 import io.trino.plugin.iceberg.IcebergTransactionManager;
@@ -34,6 +35,7 @@ public final class Lake {
   private final String catalog;
   private final Supplier<Engine> engine;
   private final TypeManager types;
+  private final Location labels;
   private final Supplier<Ledger> ledger;
   private @Nullable IcebergTransactionManager transactions;
   private @Nullable TrinoFileSystemFactory files;
@@ -42,13 +44,8 @@ public final class Lake {
     this.catalog = catalog;
     this.engine = engine;
     this.types = types;
-    this.ledger =
-        Suppliers.memoize(
-            () ->
-                new Ledger(
-                    engine().boundary(),
-                    requireNonNull(files).create(ConnectorIdentity.ofUser("pmesh")),
-                    labels));
+    this.labels = labels;
+    this.ledger = Suppliers.memoize(() -> new Ledger(engine().boundary(), files(), labels));
   }
 
   @Inject
@@ -77,6 +74,14 @@ public final class Lake {
 
   Ledger ledger() {
     return ledger.get();
+  }
+
+  Unfinished unfinished() {
+    return new Unfinished(files(), labels.appendPath("unfinished"));
+  }
+
+  private TrinoFileSystem files() {
+    return requireNonNull(files).create(ConnectorIdentity.ofUser("pmesh"));
   }
 
   Type typeOf(NestedField field) {

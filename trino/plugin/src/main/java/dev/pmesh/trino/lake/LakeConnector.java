@@ -12,6 +12,7 @@ import io.trino.spi.connector.Connector;
 import io.trino.spi.connector.ConnectorContext;
 import io.trino.spi.connector.ConnectorFactory;
 import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorPageSinkProvider;
 import io.trino.spi.connector.ConnectorPageSourceProviderFactory;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorSplitManager;
@@ -123,6 +124,13 @@ public final class LakeConnector implements Connector {
   public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
     ConnectorPageSourceProviderFactory pages = stock.getPageSourceProviderFactory();
     return () -> new MemberRows(pages.createPageSourceProvider(), screens, lake.types());
+  }
+
+  @Override
+  public ConnectorPageSinkProvider getPageSinkProvider() {
+    ConnectorPageSinkProvider sinks = stock.getPageSinkProvider();
+    return Overlay.of(
+        ConnectorPageSinkProvider.class, sinks, new ErasedRows(sinks, screens, lake.types()));
   }
 
   @Override

@@ -83,7 +83,9 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
   @Override
   public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
     LakeTable table = change(session, handle);
+    lake.unfinished().begin(table.metadata().location());
     stock.dropTable(session, handle);
+    lake.unfinished().finish(table.metadata().location());
     lake.ledger().retire(table.metadata().uuid());
   }
 

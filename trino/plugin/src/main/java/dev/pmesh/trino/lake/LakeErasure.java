@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Members;
 import dev.pmesh.policy.Policy;
@@ -12,7 +13,6 @@ import dev.pmesh.policy.Subjects;
 import dev.pmesh.trino.query.Engine;
 import dev.pmesh.trino.query.MemberFilter;
 import dev.pmesh.trino.query.Query;
-import dev.pmesh.trino.query.Source;
 import dev.pmesh.trino.query.Tables;
 import dev.pmesh.trino.query.Whose;
 import io.trino.spi.TrinoException;
@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,36 +58,45 @@ public final class LakeErasure {
 
   /** Removes the rows of all who are erased. */
   public Receipt erase() throws IOException {
-    long[] erased = engine.boundary().policy().choices().erased().sorted().toArray();
-    return engine.commits().exclude(() -> search(erased, true));
+    Choices choices = engine.boundary().policy().choices();
+    return engine
+        .commits()
+        .exclude(
+            () ->
+                search(
+                    requireNonNull(engine.screens().ofErased(choices).filter()),
+                    choices.hasErasures()));
   }
 
   public Receipt count(String member) throws IOException {
-    return search(new long[] {Members.refusalKey(member)}, false);
+    return search(new MemberFilter(false, new long[] {Members.refusalKey(member)}), false);
   }
 
-  private Receipt search(long[] members, boolean erase) throws IOException {
-    MemberFilter theirs = new MemberFilter(false, members);
+  private Receipt search(MemberFilter theirs, boolean erase) throws IOException {
     List<JsonNode> tables =
         run(
-            "SELECT table_schema, table_name FROM %s.information_schema.tables WHERE table_type = 'BASE TABLE' AND table_schema NOT IN ('information_schema', 'system')"
+            "SELECT table_schema, table_name FROM %s.information_schema.tables WHERE table_type = 'BASE TABLE' AND table_schema <> 'information_schema' AND (table_schema, table_name) <> ('system', 'iceberg_tables')"
                 .formatted(Tables.quoted(lake.catalog())),
             null);
     Receipt receipt = new Receipt(tables.size(), new TreeMap<>(), new ArrayList<>());
+    List<String> folders = new ArrayList<>();
     for (JsonNode row : tables) {
       CatalogSchemaTableName name =
           lake.nameOf(new SchemaTableName(row.get(0).asText(), row.get(1).asText()));
       String listed = Qualifier.bare(Tables.policyName(name));
       try {
-        search(name, listed, theirs, erase && members.length > 0, receipt);
+        folders.add(search(name, listed, theirs, erase, receipt).metadata().location());
       } catch (IOException | TrinoException e) {
         receipt.problems.add(listed + ": " + e.getMessage());
       }
     }
+    if (erase && folders.size() == tables.size()) {
+      lake.unfinished().sweep(Set.copyOf(folders));
+    }
     return receipt;
   }
 
-  private void search(
+  private LakeTable search(
       CatalogSchemaTableName name,
       String listed,
       MemberFilter theirs,
@@ -96,7 +106,7 @@ public final class LakeErasure {
     String sql = "SELECT count(*) FROM " + quoted(name, "");
     Query counting = Query.own(engine, sql, theirs);
     long rows = runner.run(engine, counting, sql, "").get(0).get(0).asLong();
-    Source table = requireNonNull(counting.find(name));
+    LakeTable table = (LakeTable) requireNonNull(counting.find(name));
     Policy policy = engine.boundary().policy();
     Whose whose = table.whose(policy, table.whole().under(policy));
     if (!whose.others().equals(Subjects.NOBODY)
@@ -109,7 +119,7 @@ public final class LakeErasure {
                   : " has rows with other members' data. Drop it, and make it anew"));
     }
     if (counting.filteredBy(table) == null) {
-      return;
+      return table;
     }
     if (erase) {
       rows = rows == 0 ? 0 : run("DELETE FROM " + quoted(name, ""), theirs).get(0).get(0).asLong();
@@ -118,6 +128,7 @@ public final class LakeErasure {
     if (rows > 0) {
       receipt.rows.put(listed, rows);
     }
+    return table;
   }
 
   /**

@@ -189,7 +189,11 @@ final class LakeTable implements Source {
   /** The field that names the member: as it was noted, or else as the policy names it now. */
   @Nullable NestedField member(Policy policy) {
     int noted = labels().member();
-    return noted != 0 ? metadata.schema().findField(noted) : listed(policy);
+    NestedField listed = listed(policy);
+    if (noted < 0) {
+      return listed != null && listed.fieldId() == -noted ? listed : null;
+    }
+    return noted > 0 ? metadata.schema().findField(noted) : listed;
   }
 
   private @Nullable NestedField listed(Policy policy) {

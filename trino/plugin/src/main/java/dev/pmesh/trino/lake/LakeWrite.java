@@ -36,7 +36,10 @@ final class LakeWrite implements Query.Writing {
     this.boundary = query.zone().boundary();
     this.query = query;
     this.table = table;
-    this.hadRows = table.labels().written() || table.metadata().currentSnapshot() != null;
+    this.hadRows =
+        table.labels().written()
+            || table.metadata().snapshots().stream()
+                .anyMatch(snapshot -> !"0".equals(snapshot.summary().get("total-records")));
     this.lineage =
         new Lineage(
             query,
@@ -120,13 +123,14 @@ final class LakeWrite implements Query.Writing {
     if (member == null) {
       others = others.join(query.input().subjects());
     }
+    int noted = member == null ? 0 : member.fieldId();
+    if (member != null
+        && Whose.listedColumn(policy, table.name()).isEmpty()
+        && lineage.mayPutOtherIds(LakeTable.nameOf(member))) {
+      noted = -noted;
+    }
     return new TableLabels(
-        Taint.joinAll(rows).settled(policy),
-        columns,
-        member == null ? 0 : member.fieldId(),
-        others,
-        unlisted,
-        addsValues);
+        Taint.joinAll(rows).settled(policy), columns, noted, others, unlisted, addsValues);
   }
 
   /** Whether each row gets only the data of the member whom it names. */

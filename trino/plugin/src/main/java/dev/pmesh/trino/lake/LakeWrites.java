@@ -1,8 +1,13 @@
 package dev.pmesh.trino.lake;
 
+import dev.pmesh.policy.Policy;
 import dev.pmesh.trino.query.Query;
 import dev.pmesh.trino.query.Request;
 import io.airlift.slice.Slice;
+import io.trino.plugin.iceberg.IcebergMergeTableHandle;
+import io.trino.plugin.iceberg.IcebergWritableTableHandle;
+import io.trino.plugin.iceberg.procedure.IcebergTableExecuteHandle;
+import io.trino.plugin.iceberg.procedure.IcebergTableProcedureId;
 import io.trino.spi.connector.BeginTableExecuteResult;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorAccessControl;
@@ -26,6 +31,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * Checks each write and raises its table's labels: before its first file, and again at its commit.
@@ -47,6 +54,19 @@ record LakeWrites(ConnectorMetadata stock, Lake lake, Lookups lookups)
       query.select(table, Set.of());
     }
     begin(session, table);
+  }
+
+  /** Has the workers look for erased members among the rows that they write. */
+  private IcebergWritableTableHandle checked(
+      ConnectorSession session, LakeTable table, Object begun) {
+    Query query = lookups.query(session);
+    IcebergWritableTableHandle handle = (IcebergWritableTableHandle) begun;
+    Policy policy = lake.engine().boundary().policy();
+    NestedField member =
+        query.isOwn() || !policy.choices().hasErasures() ? null : table.member(policy);
+    return member == null || !MemberRows.canName(lake.typeOf(member))
+        ? handle
+        : ErasedRows.checked(handle, query.erased().id(), member.fieldId());
   }
 
   private void commit(ConnectorSession session, Runnable work) {
@@ -101,8 +121,11 @@ record LakeWrites(ConnectorMetadata stock, Lake lake, Lookups lookups)
     begin(session, made);
     if (query.request().mode() != Request.Mode.ESTIMATE) {
       made.register(made.name(), List.of());
+      if (earlier == null) {
+        lake.unfinished().begin(made.metadata().location());
+      }
     }
-    return begun;
+    return checked(session, made, begun);
   }
 
   @Override
@@ -111,9 +134,12 @@ record LakeWrites(ConnectorMetadata stock, Lake lake, Lookups lookups)
       ConnectorOutputTableHandle table,
       Collection<Slice> fragments,
       Collection<ComputedStatistics> statistics) {
-    return lookups
-        .query(session)
-        .commit(() -> stock.finishCreateTable(session, table, fragments, statistics));
+    Optional<ConnectorOutputMetadata> made =
+        lookups
+            .query(session)
+            .commit(() -> stock.finishCreateTable(session, table, fragments, statistics));
+    lake.unfinished().finish(((IcebergWritableTableHandle) table).outputPath());
+    return made;
   }
 
   @Override
@@ -123,7 +149,10 @@ record LakeWrites(ConnectorMetadata stock, Lake lake, Lookups lookups)
       List<ColumnHandle> columns,
       RetryMode retries) {
     begin(session, table, false);
-    return stock.beginInsert(session, table, columns, retries);
+    return checked(
+        session,
+        lookups.table(session, table),
+        stock.beginInsert(session, table, columns, retries));
   }
 
   @Override
@@ -145,7 +174,10 @@ record LakeWrites(ConnectorMetadata stock, Lake lake, Lookups lookups)
       Map<Integer, Collection<ColumnHandle>> updated,
       RetryMode retries) {
     begin(session, table, true);
-    return stock.beginMerge(session, table, updated, retries);
+    var begun = (IcebergMergeTableHandle) stock.beginMerge(session, table, updated, retries);
+    return new IcebergMergeTableHandle(
+        begun.getTableHandle(),
+        checked(session, lookups.table(session, table), begun.getInsertTableHandle()));
   }
 
   @Override
@@ -215,6 +247,17 @@ record LakeWrites(ConnectorMetadata stock, Lake lake, Lookups lookups)
   @Override
   public Map<String, Long> executeTableExecute(
       ConnectorSession session, ConnectorTableExecuteHandle procedure) {
+    if (lookups.query(session).isOwn()
+        && procedure instanceof IcebergTableExecuteHandle own
+        && own.procedureId() == IcebergTableProcedureId.OPTIMIZE_MANIFESTS) {
+      // Trino's procedure may keep a manifest, and with it the bounds of a file that is gone.
+      BaseTable table = lake.load(lookups.transaction(), session, own.schemaTableName());
+      if (table.currentSnapshot() != null) {
+        table.rewriteManifests().clusterBy(file -> 0).commit();
+        table.newAppend().commit();
+      }
+      return Map.of();
+    }
     return lookups
         .query(session)
         .apartFromErasures(() -> stock.executeTableExecute(session, procedure));

@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 record MemberRows(ConnectorPageSourceProvider stock, ScreenClient screens, TypeManager types)
     implements ConnectorPageSourceProvider {
   // Iceberg's handle takes its table's properties to the workers, through every change of the plan.
-  private static final String SCREEN = "pmesh.screen";
-  private static final String FIELD = "pmesh.member";
+  static final String SCREEN = "pmesh.screen";
+  static final String FIELD = "pmesh.member";
 
   static boolean canName(Type type) {
     return type instanceof BigintType
@@ -60,10 +60,25 @@ record MemberRows(ConnectorPageSourceProvider stock, ScreenClient screens, TypeM
         && handle.getStorageProperties().containsKey(SCREEN);
   }
 
-  static IcebergTableHandle filtered(IcebergTableHandle table, String screen, int member) {
-    Map<String, String> properties = new HashMap<>(table.getStorageProperties());
+  static Map<String, String> with(Map<String, String> stored, String screen, int member) {
+    Map<String, String> properties = new HashMap<>(stored);
     properties.put(SCREEN, screen);
     properties.put(FIELD, String.valueOf(member));
+    return properties;
+  }
+
+  static boolean admits(MemberFilter filter, Type type, Block ids, int row) {
+    if (ids.isNull(row)) {
+      return filter.admitsUnnamed();
+    } else if (type instanceof VarcharType) {
+      return filter.admits(type.getSlice(ids, row).toStringUtf8());
+    } else if (type instanceof UuidType) {
+      return filter.admits(UuidType.trinoUuidToJavaUuid(type.getSlice(ids, row)).toString());
+    }
+    return filter.admits(Members.key(type.getLong(ids, row)));
+  }
+
+  static IcebergTableHandle filtered(IcebergTableHandle table, String screen, int member) {
     return new IcebergTableHandle(
         table.getSchemaName(),
         table.getTableName(),
@@ -79,7 +94,7 @@ record MemberRows(ConnectorPageSourceProvider stock, ScreenClient screens, TypeM
         table.getProjectedColumns(),
         table.getNameMappingJson(),
         table.getTableLocation(),
-        properties,
+        with(table.getStorageProperties(), screen, member),
         table.getTablePartitioning(),
         table.isRecordScannedFiles(),
         table.getMaxScannedFileSize(),
@@ -138,7 +153,7 @@ record MemberRows(ConnectorPageSourceProvider stock, ScreenClient screens, TypeM
       int[] kept = new int[page.getPositionCount()];
       int count = 0;
       for (int row = 0; row < kept.length; row++) {
-        if (!ids.isNull(row) && admits(ids, row)) {
+        if (admits(filter, type, ids, row)) {
           kept[count++] = row;
         }
       }
@@ -146,15 +161,6 @@ record MemberRows(ConnectorPageSourceProvider stock, ScreenClient screens, TypeM
         page.selectPositions(kept, 0, count);
       }
       return page.getChannelCount() == channels ? page : new FirstChannels(page, channels);
-    }
-
-    private boolean admits(Block ids, int row) {
-      if (type instanceof VarcharType) {
-        return filter.admits(type.getSlice(ids, row).toStringUtf8());
-      } else if (type instanceof UuidType) {
-        return filter.admits(UuidType.trinoUuidToJavaUuid(type.getSlice(ids, row)).toString());
-      }
-      return filter.admits(Members.key(type.getLong(ids, row)));
     }
 
     @Override

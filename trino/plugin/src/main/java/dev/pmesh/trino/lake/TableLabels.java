@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * What is kept of one Iceberg table or one view. It only rises.
  *
  * @param columns by Iceberg's field id
- * @param member the field that names each row's member, or 0
+ * @param member the field that names each row's member, or 0. It is negated once it may have other
+ *     ids too, so that no erasure goes by it without the policy's word
  * @param others see {@link Whose#others}
  * @param unlisted see {@link Source#unlisted}
  * @param written whether it may have had a row
@@ -86,12 +87,12 @@ record TableLabels(
     Map<Integer, Taint> both = new HashMap<>(columns);
     other.columns.forEach((field, taint) -> both.merge(field, taint, Taint::join));
     both.values().removeIf(Taint.NONE::equals);
-    boolean agree = member == other.member || member == 0 || other.member == 0;
+    boolean agree = Math.abs(member) == Math.abs(other.member) || member == 0 || other.member == 0;
     Subjects all = others.join(other.others).join(agree ? Subjects.NOBODY : Subjects.MIXED);
     return new TableLabels(
         rows.join(other.rows),
         both,
-        member == 0 ? other.member : member,
+        member == 0 || other.member == -Math.abs(member) ? other.member : member,
         Label.PUBLIC.about(all).portable().subjects(),
         Sets.union(unlisted, other.unlisted).immutableCopy(),
         written || other.written);

@@ -30,6 +30,7 @@ public final class Lineage {
   private final Set<String> memberColumns = new LinkedHashSet<>();
   private final Set<String> assigned = new HashSet<>();
   private boolean mixed = true;
+  private boolean adopts;
 
   /** The target's columns come in order, each with whether a value can be unfit for it. */
   public record Slot(String name, Type type, boolean nullable) {}
@@ -55,6 +56,7 @@ public final class Lineage {
       rows.addAll(tracer.deciding());
       placed.addAll(tracer.met());
       mixed = tracer.mixesMembers();
+      adopts = tracer.adopts();
     } catch (Tracer.Opaque | StackOverflowError e) {
       target.forEach(slot -> assigned.add(slot.name));
       memberColumns.clear();
@@ -98,6 +100,11 @@ public final class Lineage {
   /** The columns that name the one member of whose data each written row is made. */
   public Set<String> memberColumns() {
     return mixed ? Set.of() : memberColumns;
+  }
+
+  /** Whether a column may get a value that no table of members has as an id. */
+  public boolean mayPutOtherIds(String column) {
+    return assigns(column) && (adopts || !memberColumns.contains(column));
   }
 
   /** Whether a written row may have the data of two members. */

@@ -47,7 +47,9 @@ public final class Query {
   private final Map<Source, Label> parts = new LinkedHashMap<>();
   private final Set<String> warnings = new LinkedHashSet<>();
   private @Nullable Reckoning reckoning;
+  private long refreshed;
   private Screens.@Nullable Screening screening;
+  private Screens.@Nullable Screening erased;
   private @Nullable Label input;
   private @Nullable Writing writing;
   private volatile @Nullable FlowException outcome;
@@ -80,6 +82,7 @@ public final class Query {
     this.client = client;
     this.request = request;
     this.era = engine.commits().era();
+    this.refreshed = boundary.lastPolicy().version();
     this.zone = boundary.open(Label.PUBLIC, client == null ? boundary.service() : client.name());
     if (client == null) {
       screening = engine.screens().of(only, Subjects.MIXED);
@@ -268,9 +271,19 @@ public final class Query {
       screening =
           engine
               .screens()
-              .of(policy.consent().screen(readers().stream().map(policy::destination).toList()));
+              .of(
+                  policy.consent().screen(readers().stream().map(policy::destination).toList()),
+                  policy.choices());
     }
     return screening;
+  }
+
+  /** Those who were erased when the write began. A later erasure refuses its commit. */
+  public synchronized Screens.Screening erased() {
+    if (erased == null) {
+      erased = engine.screens().ofErased(boundary.policy().choices());
+    }
+    return erased;
   }
 
   /** Says that each scan of the source goes through the {@link #screening}. */
@@ -284,6 +297,16 @@ public final class Query {
 
   /** Of all that it has read. */
   public synchronized Label label(Policy policy) {
+    if (refreshed != policy.version()) {
+      long before = refreshed;
+      refreshed = policy.version();
+      try {
+        List.copyOf(selected.keySet()).forEach(Source::refresh);
+      } catch (RuntimeException e) {
+        refreshed = before;
+        throw e;
+      }
+    }
     if (reckoning == null || reckoning.version != policy.version()) {
       Map<Source, Label> all = Maps.toMap(selected.keySet(), source -> part(policy, source));
       reckoning = new Reckoning(policy.version(), Label.joinAll(all.values()), all);

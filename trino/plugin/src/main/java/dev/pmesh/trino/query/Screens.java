@@ -2,6 +2,7 @@ package dev.pmesh.trino.query;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Screen;
 import dev.pmesh.policy.Subjects;
 import java.time.Duration;
@@ -19,15 +20,20 @@ public final class Screens {
    */
   public record Screening(String id, @Nullable MemberFilter filter, Subjects subjects) {}
 
+  private record Erased(Choices by, Screening only, Screening leftOut) {}
+
   private record Edition(Screen screen, Object choices) {}
 
   private final Cache<Edition, Screening> byEdition =
       CacheBuilder.newBuilder().maximumSize(8).expireAfterWrite(Duration.ofMinutes(1)).build();
   private final Cache<String, Screening> inUse = CacheBuilder.newBuilder().weakValues().build();
 
-  Screening of(Screen screen) {
+  private @Nullable Erased erased;
+
+  /** Nobody gets an erased member's rows, which a restore can bring back. */
+  Screening of(Screen screen, Choices choices) {
     if (!screen.isNeeded()) {
-      return new Screening("", null, Subjects.MIXED);
+      return erased(choices).leftOut;
     }
     while (true) {
       Edition edition = new Edition(screen, screen.edition());
@@ -52,6 +58,23 @@ public final class Screens {
     Screening screening = new Screening(UUID.randomUUID().toString(), filter, subjects);
     inUse.put(screening.id, screening);
     return screening;
+  }
+
+  /** Admits only those who are erased. */
+  public Screening ofErased(Choices choices) {
+    return erased(choices).only;
+  }
+
+  private synchronized Erased erased(Choices choices) {
+    if (erased == null || !erased.by.hasSameErasures(choices)) {
+      long[] keys = choices.erased().sorted().toArray();
+      erased =
+          new Erased(
+              choices,
+              of(new MemberFilter(false, keys), Subjects.MIXED),
+              of(keys.length == 0 ? null : MemberFilter.allBut(keys), Subjects.MIXED));
+    }
+    return erased;
   }
 
   public Optional<MemberFilter> find(String id) {

@@ -45,6 +45,9 @@ public interface Source {
     return null;
   }
 
+  /** Asks again for labels that it cannot work out by itself, as the policy has changed. */
+  default void refresh() {}
+
   /** Throws unless it may be read at all. */
   default void requireLabelled(Boundary boundary) {}
 }

@@ -13,17 +13,24 @@ import dev.pmesh.policy.Policy;
 import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
+import io.trino.spi.type.CharType;
 import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.IntegerType;
 import io.trino.spi.type.MapType;
+import io.trino.spi.type.RealType;
 import io.trino.spi.type.RowType;
+import io.trino.spi.type.SmallintType;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.UuidType;
 import io.trino.spi.type.VarbinaryType;
 import io.trino.spi.type.VarcharType;
 import io.trino.sql.tree.AliasedRelation;
 import io.trino.sql.tree.AllColumns;
 import io.trino.sql.tree.AutoGroupBy;
 import io.trino.sql.tree.BetweenPredicate;
+import io.trino.sql.tree.BooleanLiteral;
 import io.trino.sql.tree.CallArgument;
 import io.trino.sql.tree.Cast;
 import io.trino.sql.tree.CoalesceExpression;
@@ -34,6 +41,7 @@ import io.trino.sql.tree.DataType;
 import io.trino.sql.tree.Delete;
 import io.trino.sql.tree.DereferenceExpression;
 import io.trino.sql.tree.DistinctFromPredicate;
+import io.trino.sql.tree.DoubleLiteral;
 import io.trino.sql.tree.Expression;
 import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.GroupBy;
@@ -59,6 +67,7 @@ import io.trino.sql.tree.MergeInsert;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.NotExpression;
 import io.trino.sql.tree.NullIfExpression;
+import io.trino.sql.tree.NullLiteral;
 import io.trino.sql.tree.OrderBy;
 import io.trino.sql.tree.Predicated;
 import io.trino.sql.tree.QuerySpecification;
@@ -71,6 +80,7 @@ import io.trino.sql.tree.SimpleCaseExpression;
 import io.trino.sql.tree.SimpleGroupBy;
 import io.trino.sql.tree.SingleColumn;
 import io.trino.sql.tree.Statement;
+import io.trino.sql.tree.StringLiteral;
 import io.trino.sql.tree.SubqueryExpression;
 import io.trino.sql.tree.Table;
 import io.trino.sql.tree.TableExecute;
@@ -123,9 +133,24 @@ final class Tracer {
    *
    * @param copy the stored column that it is, unchanged
    * @param member the scan whose member it names, or -1
+   * @param fragile whether it can fail, or be coerced so that it does. Trino works a value out only
+   *     where it is needed, so whatever chooses it has a say in that
    */
-  record Value(Set<Read> reads, @Nullable Read copy, int member) {
-    static final Value CONSTANT = new Value(Set.of(), null, -1);
+  record Value(Set<Read> reads, @Nullable Read copy, int member, boolean fragile) {
+    static final Value CONSTANT = new Value(Set.of(), null, -1, false);
+    static final Value FRAGILE = new Value(Set.of(), null, -1, true);
+
+    Value naming(int scan) {
+      return new Value(reads, copy, scan, fragile);
+    }
+
+    Value asFragile() {
+      return new Value(reads, null, -1, true);
+    }
+
+    @Nullable Type type() {
+      return copy == null ? null : copy.source.type(copy.column);
+    }
 
     boolean isMember() {
       return member >= 0;
@@ -133,7 +158,10 @@ final class Tracer {
 
     static Value of(Collection<Value> parts) {
       return new Value(
-          parts.stream().flatMap(part -> part.reads.stream()).collect(toImmutableSet()), null, -1);
+          parts.stream().flatMap(part -> part.reads.stream()).collect(toImmutableSet()),
+          null,
+          -1,
+          parts.stream().anyMatch(Value::fragile));
     }
   }
 
@@ -179,7 +207,6 @@ final class Tracer {
   private static final Set<Class<?>> TOTAL_SYNTAX =
       Set.of(
           BetweenPredicate.class,
-          CallArgument.class,
           CoalesceExpression.class,
           ComparisonPredicate.class,
           DistinctFromPredicate.class,
@@ -195,6 +222,15 @@ final class Tracer {
           SimpleCaseExpression.class,
           WhenClause.class);
 
+  private static final Set<Class<?>> CONSTANTS =
+      Set.of(
+          BooleanLiteral.class,
+          DoubleLiteral.class,
+          LongLiteral.class,
+          NullLiteral.class,
+          StringLiteral.class,
+          WindowReference.class);
+
   /** Window functions that put no other row's values in a row. */
   private static final Set<String> RANKS =
       Set.of("count", "dense_rank", "ntile", "rank", "row_number");
@@ -208,6 +244,7 @@ final class Tracer {
   private final List<Integer> sameMember = new ArrayList<>();
 
   private boolean mixed;
+  private boolean adopts;
   private int relations;
 
   Tracer(Query query) {
@@ -221,6 +258,11 @@ final class Tracer {
 
   Set<Read> met() {
     return met;
+  }
+
+  /** Whether some ids are only taken for members', as they come from no table of members. */
+  boolean adopts() {
+    return adopts;
   }
 
   boolean mixesMembers() {
@@ -238,9 +280,7 @@ final class Tracer {
             || type instanceof VarbinaryType
             || type instanceof BooleanType
             || type instanceof DoubleType;
-    return !slot.nullable()
-        || !(takesAny
-            || (value.copy != null && type.equals(value.copy.source.type(value.copy.column))));
+    return !slot.nullable() || !(takesAny || type.equals(value.type()));
   }
 
   /** The values that the statement gives the target's columns. */
@@ -292,7 +332,8 @@ final class Tracer {
       List<Value> values = when.getSetExpressions().stream().map(each -> value(each, row)).toList();
       if (when instanceof MergeInsert && ownScans > 0 && sameMember.size() == ownScans) {
         // A new row of nobody's data becomes the member's whom it names.
-        values = values.stream().map(value -> new Value(value.reads, value.copy, 0)).toList();
+        values = values.stream().map(value -> value.naming(0)).toList();
+        adopts = true;
       } else if (when instanceof MergeInsert) {
         target.stream()
             .filter(name -> !names.contains(name))
@@ -332,7 +373,7 @@ final class Tracer {
       require(aliased.getColumnNames() != null);
       unnest.getExpressions().forEach(each -> decide(each, scope));
       return names(aliased.getColumnNames()).stream()
-          .map(name -> new Column(name(aliased.getAlias()), name, Value.CONSTANT))
+          .map(name -> new Column(name(aliased.getAlias()), name, Value.FRAGILE))
           .toList();
     } else if (node instanceof AliasedRelation aliased) {
       return renamed(
@@ -351,7 +392,7 @@ final class Tracer {
       values.getRows().forEach(row -> decide(row, scope));
       require(values.getRows().get(0) instanceof Row || values.getRows().get(0) instanceof Literal);
       int width = values.getRows().get(0) instanceof Row row ? row.getFields().size() : 1;
-      return Collections.nCopies(width, new Column(null, null, Value.CONSTANT));
+      return Collections.nCopies(width, new Column(null, null, Value.FRAGILE));
     }
     throw new Opaque();
   }
@@ -385,16 +426,40 @@ final class Tracer {
     for (String column : columns) {
       Read read = new Read(source, column);
       met.add(read);
-      Value value = new Value(Set.of(read), read, column.equals(member) ? scan : -1);
+      Value value =
+          new Value(
+              Set.of(read),
+              read,
+              column.equals(member) ? scan : -1,
+              !isSturdy(source.type(column)));
       if (inView != null) {
         Value inner = inView.get(output.size());
         value =
             new Value(
-                Sets.union(inner.reads, value.reads).immutableCopy(), inner.copy, inner.member);
+                Sets.union(inner.reads, value.reads).immutableCopy(),
+                inner.copy,
+                inner.member,
+                inner.fragile);
       }
       output.add(new Column(bare, column, value));
     }
     return output;
+  }
+
+  /**
+   * Decimals and times can overflow when they are coerced, and nested values fail on a null inside.
+   */
+  private static boolean isSturdy(@Nullable Type type) {
+    return type instanceof VarcharType
+        || type instanceof CharType
+        || type instanceof VarbinaryType
+        || type instanceof BooleanType
+        || type instanceof BigintType
+        || type instanceof IntegerType
+        || type instanceof SmallintType
+        || type instanceof DoubleType
+        || type instanceof RealType
+        || type instanceof UuidType;
   }
 
   private List<Column> view(ConnectorViewDefinition view) {
@@ -413,6 +478,7 @@ final class Tracer {
   }
 
   private List<Column> join(Join join, Scope scope) {
+    int firstScan = sameMember.size();
     List<Column> left = relation(join.getLeft(), scope);
     int firstOnTheRight = sameMember.size();
     Relation inner =
@@ -425,7 +491,9 @@ final class Tracer {
             inner instanceof Lateral || inner instanceof Unnest ? scope.with(left) : scope);
     boolean keepsRight = join.getType() == Join.Type.RIGHT || join.getType() == Join.Type.FULL;
     int optional =
-        keepsRight ? Integer.MAX_VALUE : join.getType() == Join.Type.LEFT ? firstOnTheRight : 0;
+        keepsRight
+            ? Integer.MAX_VALUE
+            : join.getType() == Join.Type.LEFT ? firstOnTheRight : firstScan;
     List<Column> shared = new ArrayList<>();
     JoinCriteria criteria = join.getCriteria().orElse(null);
     if (criteria instanceof JoinOn on) {
@@ -437,8 +505,7 @@ final class Tracer {
         Value both = Value.of(List.of(one, other));
         deciding.addAll(both.reads);
         tie(one, other, optional);
-        shared.add(
-            new Column(null, name, new Value(both.reads, null, keepsRight ? -1 : one.member)));
+        shared.add(new Column(null, name, both.naming(keepsRight ? -1 : one.member)));
         left = left.stream().filter(column -> !name.equals(column.name)).toList();
         right = right.stream().filter(column -> !name.equals(column.name)).toList();
       }
@@ -453,12 +520,13 @@ final class Tracer {
   /** On the side of an outer join that may be missing, no column names the row's member. */
   private static List<Column> nameless(List<Column> columns) {
     return columns.stream()
-        .map(it -> new Column(it.relation, it.name, new Value(it.value.reads, it.value.copy, -1)))
+        .map(it -> new Column(it.relation, it.name, it.value.naming(-1)))
         .toList();
   }
 
   private List<Column> setOperation(SetOperation operation, Scope scope) {
     require(operation.getCorresponding().isEmpty());
+    int firstScan = sameMember.size();
     List<List<Column>> parts =
         operation.getRelations().stream().map(each -> relation(each, scope)).toList();
     List<Column> output = new ArrayList<>();
@@ -467,17 +535,29 @@ final class Tracer {
       require(parts.stream().allMatch(part -> part.size() == parts.get(0).size()));
       List<Value> values = parts.stream().map(part -> part.get(output.size()).value).toList();
       Value all = Value.of(values);
-      if (operation.isDistinct() || !(operation instanceof Union)) {
+      boolean oneType =
+          values.stream()
+              .allMatch(value -> value.type() != null && value.type().equals(first.value.type()));
+      if (operation.isDistinct() || !(operation instanceof Union) || (all.fragile && !oneType)) {
         deciding.addAll(all.reads);
       }
-      boolean member = !tied && values.stream().allMatch(Value::isMember);
+      boolean member =
+          !tied
+              && values.stream()
+                  .allMatch(value -> value.isMember() && first(value.member) >= firstScan);
       if (member) {
-        values.forEach(value -> tie(first.value, value, 0));
+        values.forEach(value -> tie(first.value, value, firstScan));
         tied = true;
       }
       output.add(
           new Column(
-              null, first.name, new Value(all.reads, null, member ? first.value.member : -1)));
+              null,
+              first.name,
+              new Value(
+                  all.reads,
+                  oneType ? first.value.copy : null,
+                  member ? first.value.member : -1,
+                  all.fragile)));
     }
     return output;
   }
@@ -586,11 +666,10 @@ final class Tracer {
   }
 
   private Value value(Node node, Scope scope) {
-    if (node instanceof Literal
-        || node instanceof io.trino.sql.tree.Parameter
-        || node instanceof DataType
-        || node instanceof WindowReference) {
+    if (CONSTANTS.contains(node.getClass()) || node instanceof DataType) {
       return Value.CONSTANT;
+    } else if (node instanceof Literal) {
+      return Value.FRAGILE;
     } else if (node instanceof Identifier identifier) {
       return anyOf(
           scope.all().filter(column -> name(identifier).equals(column.name)).toList(), scope);
@@ -599,7 +678,7 @@ final class Tracer {
     } else if (node instanceof io.trino.sql.tree.Query subquery) {
       Value value = Value.of(values(query(subquery, scope)));
       deciding.addAll(value.reads);
-      return value;
+      return value.asFragile();
     } else if (node instanceof Predicated test
         && test.getPredicate() instanceof InPredicate in
         && in.getValueList() instanceof SubqueryExpression subquery) {
@@ -608,7 +687,7 @@ final class Tracer {
       Value sought = decide(test.getValue(), scope);
       tie(sought, found.get(0), firstScan);
       deciding.addAll(Value.of(found).reads);
-      return Value.CONSTANT;
+      return Value.FRAGILE;
     } else if (node instanceof LambdaExpression lambda) {
       return decide(
           lambda.getBody(),
@@ -617,14 +696,25 @@ final class Tracer {
                   .map(it -> new Column(null, name(it.getName()), Value.CONSTANT))
                   .toList()));
     }
-    Value value = Value.of(node.getChildren().stream().map(child -> value(child, scope)).toList());
+    List<Value> parts = node.getChildren().stream().map(child -> value(child, scope)).toList();
+    if (node instanceof CallArgument argument && argument.getName().isEmpty()) {
+      return parts.get(0);
+    }
+    Value value = Value.of(parts);
     boolean total =
-        TOTAL_SYNTAX.contains(node.getClass()) || (node instanceof Cast cast && cast.isSafe());
+        !value.fragile
+            && (TOTAL_SYNTAX.contains(node.getClass())
+                || (node instanceof Cast cast && cast.isSafe()));
     if (node instanceof FunctionCall call) {
       // A prefix may be a column whose method is called.
       require(call.getName().getPrefix().isEmpty());
+      Type only = parts.size() == 1 ? parts.get(0).type() : null;
+      boolean storedScalar =
+          only != null
+              && !(only instanceof ArrayType || only instanceof MapType || only instanceof RowType);
       total =
-          TOTAL_FUNCTIONS.contains(call.getName().getSuffix())
+          (storedScalar || !value.fragile)
+              && TOTAL_FUNCTIONS.contains(call.getName().getSuffix())
               && call.getWindow().isEmpty()
               && call.getOrderBy().isEmpty()
               && !call.isDistinct();
@@ -633,19 +723,10 @@ final class Tracer {
               && !RANKS.contains(call.getName().getSuffix())
               && !isByMember(call.getWindow().get(), scope);
     }
-    // Comparing arrays or rows fails on a null inside.
-    if (!total
-        || value.reads.stream()
-            .map(read -> read.source.type(read.column))
-            .anyMatch(
-                type ->
-                    type == null
-                        || type instanceof ArrayType
-                        || type instanceof MapType
-                        || type instanceof RowType)) {
+    if (!total) {
       deciding.addAll(value.reads);
     }
-    return value;
+    return total && !(node instanceof Cast) ? value : value.asFragile();
   }
 
   private boolean isByMember(Window window, Scope scope) {
@@ -657,7 +738,7 @@ final class Tracer {
   private Value field(DereferenceExpression node, Scope scope) {
     String field = name(node.getField().orElseThrow(Opaque::new));
     if (!(node.getBase() instanceof Identifier identifier)) {
-      return Value.of(List.of(value(node.getBase(), scope)));
+      return value(node.getBase(), scope).asFragile();
     }
     String base = name(identifier);
     List<Column> rows = scope.all().filter(column -> base.equals(column.name)).toList();
@@ -670,7 +751,7 @@ final class Tracer {
                     .toList(),
                 rows),
             scope);
-    return rows.isEmpty() ? value : Value.of(List.of(value));
+    return rows.isEmpty() ? value : value.asFragile();
   }
 
   /** It reads all that the name could mean, and is what the innermost scope has under it. */
@@ -681,8 +762,8 @@ final class Tracer {
         candidates.size() == 1
             || (scope.columns.contains(candidates.get(0))
                 && !scope.columns.contains(candidates.get(1)));
-    return new Value(
-        Value.of(values(candidates)).reads, sure ? first.copy : null, sure ? first.member : -1);
+    Value all = Value.of(values(candidates));
+    return sure ? new Value(all.reads, first.copy, first.member, all.fragile) : all;
   }
 
   private static Value only(List<Column> columns, String name) {
