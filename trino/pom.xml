@@ -14,6 +14,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <trino.version>483</trino.version>
+    <!-- The version of the SDK that this Trino brings. Two versions do not mix. -->
+    <aws.version>2.47.4</aws.version>
   </properties>
 
   <dependencyManagement>
