@@ -6,7 +6,7 @@
 
 My first scenario passed in all of 8 seeds. There the enforcer reached wardens and signers at once, and probably replaced the signers that it had just found unreachable. The bug shows when it reaches its signers first.
 
-**To see it.** In `LossScenario`, isolate one enforcer for 100 s while editions follow each other, keep it from the wardens for 12 s more, wait, and begin an outage. It stopped early in 3 of 4 seeds.
+**To see it.** In `LossScenario`, isolate one enforcer for 100 s while editions follow each other, keep it from the wardens for 12 s more, wait, and begin an outage. It stopped early in 3 of 4 seeds. So it did in one run of nine real enforcers, where it alone refused work for 11 s of a 14 s outage.
 
 **A fix that was tried, and is not in.** In `HeldReserve.add`, an enforcer that gets a reserve while it has none asks for the same signers under a new number. The roots keep an entry for longer than its holder keeps the reserve, so no dropped entry goes unnoticed. All 4 seeds then passed.
 
