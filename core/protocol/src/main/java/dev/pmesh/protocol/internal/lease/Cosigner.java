@@ -192,7 +192,8 @@ public final class Cosigner {
     if (silent.stream()
         .anyMatch(
             one -> one.getHolder() == self.getHolder() && one.getPanel().equals(panel.wanted()))) {
-      panel.renumber();
+      // The same signers will do, under a number that none has renounced.
+      panel.want(panel.wanted().getSignersList());
     }
   }
 
