@@ -244,6 +244,7 @@ class WebFluxTest {
     private final Mono<String> token =
         Mono.fromCallable(
                 () -> {
+                  fetching.countDown();
                   waiting.await();
                   return "token";
                 })
@@ -284,7 +285,7 @@ class WebFluxTest {
     /** The first request fetches a token for all, and the second waits for it beside a faith. */
     @GetMapping("/token/first")
     Mono<String> fetchToken() {
-      return token.doOnSubscribe(subscription -> fetching.countDown());
+      return token;
     }
 
     @GetMapping("/token/second")

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ public final class Door implements Closeable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setNameFormat("pmesh-sidecar-%d").setDaemon(true).build());
+  private final CountDownLatch stoppedAccepting = new CountDownLatch(1);
   private final Owner owner;
   private final Service service;
 
@@ -50,7 +52,14 @@ public final class Door implements Closeable {
       listener.close();
       throw new IOException("cannot listen on port " + address.getPort(), e);
     }
-    threads.execute(this::accept);
+    threads.execute(
+        () -> {
+          try {
+            accept();
+          } finally {
+            stoppedAccepting.countDown();
+          }
+        });
   }
 
   public static InetSocketAddress loopback(int port) {
@@ -104,7 +113,13 @@ public final class Door implements Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
+  public void close() throws IOException {
+    shut();
+    // The kernel keeps the port until the thread that waits on it has woken.
+    Uninterruptibles.awaitUninterruptibly(stoppedAccepting);
+  }
+
+  private synchronized void shut() throws IOException {
     listener.close();
     threads.shutdownNow();
     for (Socket socket : open) {
