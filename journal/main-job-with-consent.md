@@ -73,3 +73,19 @@ The control nodes' network threads ran 0.14 cores for 0.07. Slow requests were n
 What is left is spread thin: about 1% each for editions and planning, and less for records and collectors. An edition's code runs four times a second, which is too seldom for the optimizing compiler.
 A process also gathers its first 16,384 members in the label of all that it has held, which took 0.6%.
 The old generation still gains about 0.3 MB a second. That is probably the choices' replaced branches, at 1 KB for each key, and would mean a full collection every ten minutes or so.
+
+## On 32 cores
+
+The usual `bench-turns` command ran three times with `--consent` and three times without, in turn, on the code of 818d3d56. Only the end of each output was kept, so its tax and its counts of failures are lost. The CPU is the sum of its rows by kind of process.
+
+| Run | Consent | Withheld by the host, % | The baseline's p99 in each turn, ms | Guarded | CPU a request, µs: baseline; guarded |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Yes | 34 to 38 | Over 1% failed in one; 267 to 308 | Over 1% failed in each | 1,999; 2,724 |
+| 2 | No | 29 to 30 | 152 to 339 | Over 1% failed in each | 2,441; 2,741 |
+| 3 | Yes | 31 to 32 | 218 to 321 | Over 1% failed in each | 2,253; 2,820 |
+| 4 | No | 0 | 43; 43; 41; 39; 40 | 99; 129; 70; 78; 78 | 2,553; 3,663 (1.44) |
+| 5 | Yes | 0 | 47; 47; 46; 46; 45 | 110; 114; 236; 119; 82 | 2,626; 4,055 (1.54) |
+| 6 | No | 0 | 45; 43; 42; 39; 40 | 65; 87; 60; 65; 64 | 2,471; 3,847 (1.56) |
+
+In the one quiet run with consent, no turn failed 1% of its requests, so the collapse is gone. Its middle turn's p99 is 2.5 times the baseline's, against 1.9 and 1.5 without. So consent probably still costs some of the tail, and the tax without it has not clearly moved.
+With a third of the cores withheld, the mesh does not fit where the baseline mostly does.
