@@ -38,7 +38,7 @@ An enforcer that was cut off with three signers went on, and the fence waited fo
 | An edition was handed over without the directory that says that a service observes, so an unlisted peer's label could be dropped | The same | Mended in 83146047 and ad0851c0 |
 | A withdrawal in flight to a root of the lost zone waited for its deadline | 10.4 to 11.1 s, in three cuts | Mended in 91d77a53 |
 | A deploy that stopped three signers made an enforcer go without a panel, and its loss then stalled all changes | In two of three tries with no wills, once for 95 s | Mended in e175c769 |
-| A lost enforcer needs four clear signers for each edition until its reserve ends. So a zone's loss stalls if an instance of another was lost in the 90 s before. | 74 s | Open, and [in the manual](../docs/fence.md#what-they-cannot-do) |
+| A lost enforcer needs four clear signers for each edition until its reserve ends. So a zone's loss stalls if an instance of another was lost in the 90 s before. | 74 s | Open, and [in the manual](../docs/fence.md#panels) |
 | Changes that do not block were acknowledged an edition a second, while a blocking one of the same client watched a later edition | 5.1 s, where the fence took 3.1 s | Reported |
 
 The simulation has no violation in seeds 713,251 to 714,250, with 79 million steps. Of the 250 before them, 713,232 fails to recover in its 25 terms.

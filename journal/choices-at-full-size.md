@@ -43,7 +43,7 @@ With a single request under way, a change would wait for the 250 ms of the editi
 
 ## Figures
 
-[The manual](../docs/consent.md#figures) has today's, from the tester's drivers. The changes were measured together, and each figure once.
+[The manual](inner-workings.md#members-ids-and-figures-for-consent) has today's, from the tester's drivers. The changes were measured together, and each figure once.
 
 | 18 million | Before | After | Goal |
 | --- | --- | --- | --- |

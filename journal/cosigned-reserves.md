@@ -1,6 +1,6 @@
 # Reserves that others co-sign
 
-This page has the design of [panels](../docs/fence.md#rule-10-panels), why it was chosen, and what building it showed. [cosigners.pml](../evidence/spec/cosigners.pml) checks its safety.
+This page has the design of [panels](../docs/fence.md#panels), why it was chosen, and what building it showed. [cosigners.pml](../evidence/spec/cosigners.pml) checks its safety.
 
 ## The problem
 

@@ -145,8 +145,8 @@ A model checked each name against the known issues and its journal page, and tha
 | [K66](bugs/K66.md) | Given up | A rolled-back lone server has the bytes of a crashed one. No test under this name. |
 | kafka-sends-stop | No bug | Delays of 24 and 42 s under overlapping faults, which ended by themselves. They were not traced. Like stalls are open as stalls-under-many-faults. |
 | slow-primaries | No bug | A missing feature, stated in [the limits](../docs/limits.md#in-operation). |
-| silent-enforcer-holds-others | No bug | A bounded wait that [the fence](../docs/fence.md#rule-8-reserves) needs. |
-| consumer-stops-in-outage | No bug | A block must be audited first. The README and [the fence](../docs/fence.md#rule-8-reserves) say so. |
+| silent-enforcer-holds-others | No bug | A bounded wait that [the fence](../docs/fence.md#long-leases) needs. |
+| consumer-stops-in-outage | No bug | A block must be audited first. The README and [the fence](../docs/fence.md#long-leases) say so. |
 | upgrade-needs-downtime | No bug | A missing feature. Mixed releases fail closed, and the changelog has the stop. |
 | http-has-no-admission | No bug | A missing feature, stated in [the limits](../docs/limits.md#what-is-refused). |
 | K62 | No bug | Speed. [The goal is still missed](../docs/scale.md). |
