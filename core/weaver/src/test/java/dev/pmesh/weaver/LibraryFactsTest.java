@@ -9,11 +9,14 @@ import graphql.GraphQL;
 import graphql.schema.idl.RuntimeWiring;
 import graphql.schema.idl.SchemaGenerator;
 import graphql.schema.idl.SchemaParser;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import org.apache.commons.dbcp2.BasicDataSource;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.pool2.BaseKeyedPooledObjectFactory;
@@ -23,6 +26,9 @@ import org.apache.commons.pool2.PooledObject;
 import org.apache.commons.pool2.impl.DefaultPooledObject;
 import org.apache.commons.pool2.impl.GenericKeyedObjectPool;
 import org.apache.commons.pool2.impl.GenericObjectPool;
+import org.dataloader.DataLoader;
+import org.dataloader.DataLoaderFactory;
+import org.dataloader.registries.ScheduledDataLoaderRegistry;
 import org.junit.jupiter.api.Test;
 
 /** A library's own state spreads no label, and the data that passes through it keeps its own. */
@@ -125,6 +131,61 @@ class LibraryFactsTest extends MeshFixture {
           assertThat(Zone.current().trail()).hasSize(1);
         });
     assertRaises(() -> graph.execute(input -> input.query("{ about }").root(shared)));
+  }
+
+  /** A loader whose batch goes to matchmaking once it is due, and gives the label it had. */
+  private final class DelayedLoader implements AutoCloseable {
+    final Semaphore due = new Semaphore(0);
+    final DataLoader<String, List<String>> loader =
+        DataLoaderFactory.newDataLoader(
+            keys ->
+                CompletableFuture.completedFuture(
+                    Collections.nCopies(keys.size(), sendTo("ranker"))));
+    final ScheduledDataLoaderRegistry registry =
+        ScheduledDataLoaderRegistry.newScheduledRegistry()
+            .register("members", loader)
+            .dispatchPredicate((name, waiting) -> due.tryAcquire())
+            .build();
+
+    CompletableFuture<List<String>> load(String key) {
+      CompletableFuture<List<String>> label = loader.load(key);
+      registry.dispatchAll();
+      return label;
+    }
+
+    @Override
+    public void close() {
+      registry.close();
+    }
+  }
+
+  @Test
+  void aBatchThatIsSentAfterADelayHasItsRequestsZone() throws Exception {
+    assertDoesNotRaise(
+        () -> {
+          try (var delayed = new DelayedLoader()) {
+            var label = delayed.load("ann");
+            delayed.due.release();
+            assertThat(label.get()).containsExactly("basics");
+          }
+        });
+  }
+
+  @Test
+  void aDelayedBatchHasTheLabelOfAnotherRequestsKey() throws Exception {
+    try (var shared = new DelayedLoader()) {
+      assertRaises(
+          () -> {
+            var label = shared.load("ann");
+            onForeignThread(
+                Failable.asRunnable(
+                    () ->
+                        request(() -> assertThat(shared.loader.load(readReligion())).isNotNull())));
+            assertHoldsOnlyBasics();
+            shared.due.release();
+            assertThat(label.get()).contains("religion");
+          });
+    }
   }
 
   @Test
