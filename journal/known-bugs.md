@@ -286,3 +286,34 @@ The two fixes that had only been named are made: late-block-unreported and rewin
 - The promise check still has [blind spots](../docs/promise-check.md#what-it-cannot-see).
 
 The remaining leads were not traced one by one for this page.
+
+## The numbered bugs' names
+
+The manual and the tests now call the open ones by name. The journal keeps their numbers.
+
+| Number | Name |
+| --- | --- |
+| K19 | skipped-write-unlabelled |
+| K21 | lock-timeout-unlabelled |
+| K22 | gaps-and-order-unlabelled |
+| K24 | column-filled-before-enrolment |
+| K27 | rollback-with-memory |
+| K32 | whole-row-cast-refused |
+| K40 | sql-stalls-at-cold-start |
+| K43 | second-crash-waits-for-third |
+| K44 | paused-writer-is-killed |
+| K48 | mass-start-collapses |
+| K49 | certificate-poses-as-adapter |
+| K54 | audit-files-unencrypted |
+| K58 | control-plane-rolled-back |
+| K63 | async-client-refused |
+| K64 | transaction-rows-share-labels |
+| K65 | tombstone-blocks-permitted-rows |
+| K66 | lone-crash-needs-vouch |
+| K67 | dead-enforcer-leaves-gap |
+| K68 | queue-label-sticks |
+| K69 | queueing-appender-withholds |
+| K71 | unique-miss-labels-table |
+| K73 | no-lease-after-restore |
+| K74 | slow-minutes-after-failover |
+| K75 | control-kills-fail-requests |

@@ -72,7 +72,7 @@ class KernelTimerTest {
         });
     assertThat(writer.exitCode()).isEqualTo(KILLED);
     await().during(Duration.ofMillis(500)).until(records::isEmpty);
-    ExpectedFailure.of("K44", () -> assertThat(writer.alive()).isTrue());
+    ExpectedFailure.of("paused-writer-is-killed", () -> assertThat(writer.alive()).isTrue());
   }
 
   @Test

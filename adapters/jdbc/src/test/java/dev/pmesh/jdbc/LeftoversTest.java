@@ -156,7 +156,7 @@ class LeftoversTest extends OnDatabase {
     assertBlocked(() -> permitted("ads", ALL));
     assertThat(permitted("matcher", ALL).label()).contains("religion");
     List<String> survivor = site.labelOf("notes", 1);
-    ExpectedFailure.of("K19", () -> assertThat(survivor).contains("religion"));
+    ExpectedFailure.of("skipped-write-unlabelled", () -> assertThat(survivor).contains("religion"));
   }
 
   @Test

@@ -20,7 +20,7 @@ class OpenFaultsTest extends OnDatabase {
     site.create("CREATE TABLE t_pairs (a int, b int)");
     site.write("INSERT INTO t_pairs VALUES (1, 2)");
     ExpectedFailure.of(
-        "K32",
+        "whole-row-cast-refused",
         () -> assertNoError("42000", () -> site.write("SELECT (p::t_pairs).a FROM t_pairs p")));
   }
 
@@ -39,7 +39,7 @@ class OpenFaultsTest extends OnDatabase {
       }
     }
     List<String> label = site.labelOf("notes", 1);
-    ExpectedFailure.of("K64", () -> assertThat(label).isEmpty());
+    ExpectedFailure.of("transaction-rows-share-labels", () -> assertThat(label).isEmpty());
   }
 
   @Test
@@ -56,7 +56,7 @@ class OpenFaultsTest extends OnDatabase {
     site.admin("ALTER TABLE notes ADD UNIQUE (body)");
     site.write("INSERT INTO notes (id, body) VALUES (2, 'b')", "religion");
     List<String> label = site.write("SELECT id FROM notes WHERE body = 'a'").label();
-    ExpectedFailure.of("K71", () -> assertThat(label).isEmpty());
+    ExpectedFailure.of("unique-miss-labels-table", () -> assertThat(label).isEmpty());
   }
 
   @Test
@@ -90,7 +90,7 @@ class OpenFaultsTest extends OnDatabase {
       site.write("DELETE FROM notes WHERE id = 2", category);
     }
     Throwable block = readOfPermittedRows();
-    ExpectedFailure.of("K65", () -> assertThat(block).isNull());
+    ExpectedFailure.of("tombstone-blocks-permitted-rows", () -> assertThat(block).isNull());
   }
 
   @Test

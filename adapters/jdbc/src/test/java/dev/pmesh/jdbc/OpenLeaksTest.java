@@ -22,7 +22,7 @@ class OpenLeaksTest extends OnDatabase {
       }
     }
     assertThat(site.labelOf("notes", 2)).contains("religion");
-    ExpectedFailure.of("K19", hasReligion(site.labelOf("notes", 1)));
+    ExpectedFailure.of("skipped-write-unlabelled", hasReligion(site.labelOf("notes", 1)));
   }
 
   @Test
@@ -38,7 +38,7 @@ class OpenLeaksTest extends OnDatabase {
         Statement update = site.connection("matcher").createStatement()) {
       update.setQueryTimeout(1);
       assertFails("57014", () -> update.execute("UPDATE notes SET n = 1 WHERE id = 1"));
-      ExpectedFailure.of("K21", hasReligion(site.zoneLabel()));
+      ExpectedFailure.of("lock-timeout-unlabelled", hasReligion(site.zoneLabel()));
     }
   }
 
@@ -48,7 +48,7 @@ class OpenLeaksTest extends OnDatabase {
     site.write("INSERT INTO t_visits (page) VALUES ('/meeting')", "religion");
     Site.Answer next = site.write("INSERT INTO t_visits (page) VALUES ('/') RETURNING id");
     assertThat(next.rows()).containsExactly("2");
-    ExpectedFailure.of("K22", hasReligion(next.label()));
+    ExpectedFailure.of("gaps-and-order-unlabelled", hasReligion(next.label()));
   }
 
   @Test
@@ -61,7 +61,7 @@ class OpenLeaksTest extends OnDatabase {
     site.mesh.apply(Site.POLICY + "  t_old: [profile]\n");
     Site.Answer read = site.write("SELECT x FROM t_old");
     assertThat(read.rows()).containsExactly("quaker");
-    ExpectedFailure.of("K24", hasReligion(read.label()));
+    ExpectedFailure.of("column-filled-before-enrolment", hasReligion(read.label()));
   }
 
   private static ExpectedFailure.Assertion hasReligion(List<String> label) {

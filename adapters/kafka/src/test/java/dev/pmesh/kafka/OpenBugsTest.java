@@ -27,7 +27,7 @@ class OpenBugsTest extends KafkaScenario {
         stock.poll(Duration.ofMillis(200)).forEach(one -> read.add(new String(one.value(), UTF_8)));
       }
     }
-    ExpectedFailure.of("K49", () -> assertThat(read).isEmpty());
+    ExpectedFailure.of("certificate-poses-as-adapter", () -> assertThat(read).isEmpty());
   }
 
   /** A timer may be about to send the map. Until it runs, nothing tells that from a cache. */

@@ -7,7 +7,7 @@ import java.nio.BufferUnderflowException;
 import java.util.Map;
 import java.util.Objects;
 
-/** The bytes of {@link Choices}, whole or as a change. docs/labels.md describes them. */
+/** The bytes of {@link Choices}, whole or as a change. docs/layouts.md describes them. */
 final class ChoicesCodec {
   static final int FORMAT = 1;
 

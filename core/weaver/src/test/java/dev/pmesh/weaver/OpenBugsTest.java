@@ -114,7 +114,7 @@ class OpenBugsTest extends MeshFixture {
     assertRaises(queue::poll);
     request(() -> queue.add("weather"));
     boolean raised = raises(() -> assertThat(queue.poll()).isEqualTo("weather"));
-    ExpectedFailure.of("K68", () -> assertThat(raised).isFalse());
+    ExpectedFailure.of("queue-label-sticks", () -> assertThat(raised).isFalse());
   }
 
   @Test

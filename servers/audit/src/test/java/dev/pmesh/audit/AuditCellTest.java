@@ -332,7 +332,9 @@ class AuditCellTest {
       }
     }
     assertThat(stored).isNotEmpty();
-    ExpectedFailure.of("K54", () -> assertThat(stored.indexOf("request-of-member-7")).isNegative());
+    ExpectedFailure.of(
+        "audit-files-unencrypted",
+        () -> assertThat(stored.indexOf("request-of-member-7")).isNegative());
   }
 
   private FlowReport flows() {

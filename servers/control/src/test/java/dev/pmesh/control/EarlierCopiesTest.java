@@ -400,7 +400,7 @@ class EarlierCopiesTest {
     apply("another_new_route");
 
     CopiesView later = copies(with("idle"));
-    ExpectedFailure.of("K67", () -> assertThat(later.open()).isZero());
+    ExpectedFailure.of("dead-enforcer-leaves-gap", () -> assertThat(later.open()).isZero());
   }
 
   @Test

@@ -42,7 +42,8 @@ class UnwitnessedLossesTest extends Restores {
       startFrom(plane, List.of());
       try (Enforcer gateway = plane.enforcer("gateway")) {
         Outcome toAds = verdict(gateway, "ads");
-        ExpectedFailure.of("K58", () -> assertThat(toAds).isEqualTo(Outcome.BLOCKED));
+        ExpectedFailure.of(
+            "control-plane-rolled-back", () -> assertThat(toAds).isEqualTo(Outcome.BLOCKED));
       }
     }
   }

@@ -107,7 +107,7 @@ class OpenBugsTest {
     log.addAppender(events);
     app.withFaith(() -> log.info("faith {}", FAITH));
     String message = events.list.get(0).getFormattedMessage();
-    ExpectedFailure.of("K69", () -> assertThat(message).contains(FAITH));
+    ExpectedFailure.of("queueing-appender-withholds", () -> assertThat(message).contains(FAITH));
   }
 
   @Test
@@ -120,7 +120,7 @@ class OpenBugsTest {
       Throwable refusal =
           catchThrowable(
               () -> app.inPublic(() -> after.connect(ads.getLocalSocketAddress()).get()));
-      ExpectedFailure.of("K63", () -> assertThat(refusal).isNull());
+      ExpectedFailure.of("async-client-refused", () -> assertThat(refusal).isNull());
     }
   }
 }

@@ -43,6 +43,6 @@ class HeirsTest {
   @Test
   void aBrokerWhoseHeirHasFailedWaitsForIt() throws Exception {
     boolean back = comesBackWithout(1);
-    ExpectedFailure.of("K43", () -> assertThat(back).isTrue());
+    ExpectedFailure.of("second-crash-waits-for-third", () -> assertThat(back).isTrue());
   }
 }

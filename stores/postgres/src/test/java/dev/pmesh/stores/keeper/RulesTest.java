@@ -124,7 +124,7 @@ class RulesTest {
   void primaryThatCrashedWhileAStandbyIsAwayVotesWithTheOneThatStayed() {
     Reply crashed = returned(0, held(5, 100).judged(Verdict.CURRENT));
     boolean chosen = Election.isQuorum(List.of(crashed, vote(1, true, 0)));
-    ExpectedFailure.of("K43", () -> assertThat(chosen).isTrue());
+    ExpectedFailure.of("second-crash-waits-for-third", () -> assertThat(chosen).isTrue());
   }
 
   private static String besideAWholeCopy(Holding one, Holding other) {
