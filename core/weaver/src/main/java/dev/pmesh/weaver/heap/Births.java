@@ -70,7 +70,8 @@ final class Births {
   private static final Pattern MAY_MAKE =
       Pattern.compile(
           "java/util/stream/\\w+.(collect|toArray)|java/util/\\w+.toArray"
-              + "|java/lang/String.(toCharArray|getBytes|split)|java/lang/reflect/Array.newInstance");
+              + "|java/lang/String.(toCharArray|getBytes|split)|java/lang/reflect/Array.newInstance"
+              + "|org/apache/kafka/clients/producer/ProducerRecord.headers");
 
   /** So are the arrays that a library's methods of such a name give. */
   private static final Pattern ENCODES =

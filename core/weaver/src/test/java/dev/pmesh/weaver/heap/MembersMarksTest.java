@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.heap;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +151,35 @@ class MembersMarksTest extends MeshFixture {
           sum(unread.kept());
           assertThat(sendTo("ranker")).contains("basics");
         });
+  }
+
+  private static ProducerRecord<String, String> recordOf(int member) {
+    var record = new ProducerRecord<String, String>("likes", "");
+    record.headers().add("member", Integer.toString(member).getBytes(UTF_8));
+    return record;
+  }
+
+  @Test
+  void aRecordsHeadersNeedNoCellAndKeepTheirMembers() throws Exception {
+    var shared = new ProducerRecord<String, String>("likes", "");
+    Step readsShared = () -> assertThat(shared.headers().toArray()).isNotEmpty();
+    reachesAds(
+        7,
+        () -> {
+          Object headers = recordOf(7).headers();
+          assertThat(Cells.find(headers)).isNull();
+          assertThat(Cells.find(Backing.of(headers.getClass()).innermost(headers))).isNull();
+          shared.headers().add("hers", new byte[1]);
+        });
+    assertThat(reachesAds(8, readsShared)).isTrue();
+    reachesAds(WITHDRAWN, () -> shared.headers().add("his", new byte[1]));
+    assertThat(reachesAds(8, readsShared)).isTrue();
+    var late = new ProducerRecord<String, String>("likes", "");
+    reachesAds(WITHDRAWN, () -> late.headers().add("his", new byte[1]));
+    mesh.withdraw(WITHDRAWN, "ads");
+
+    assertThat(reachesAds(8, readsShared)).isFalse();
+    assertThat(reachesAds(8, () -> assertThat(late.headers().toArray()).hasSize(1))).isFalse();
   }
 
   @Test

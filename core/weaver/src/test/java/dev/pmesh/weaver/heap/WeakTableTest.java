@@ -180,6 +180,10 @@ class WeakTableTest extends PlacesFixture {
         () -> new RecordHeaders().add("note", blank()),
         (headers, faith) -> headers.add("note", faith.getBytes(ISO_8859_1)),
         headers -> headers.lastHeader("note").value()[0]);
+    assertCarries(
+        () -> new ProducerRecord<String, String>("notes", ""),
+        (record, faith) -> record.headers().add("note", faith.getBytes(ISO_8859_1)),
+        record -> record.headers().toArray());
     Metadata.Key<String> text = Metadata.Key.of("note", Metadata.ASCII_STRING_MARSHALLER);
     Metadata.Key<byte[]> bytes = Metadata.Key.of("note-bin", Metadata.BINARY_BYTE_MARSHALLER);
     assertCarries(Metadata::new, (all, faith) -> all.put(text, faith), all -> all.get(text));
