@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.judge;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Iterables;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.KafkaSettings;
@@ -25,7 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -39,9 +43,13 @@ final class Stores implements AutoCloseable {
   private final Workload workload;
   private final Plan plan;
   private final Credentials operator;
-  private final Map<Integer, KafkaConsumer<byte[], byte[]>> readers = new HashMap<>();
+  private final Map<Log, KafkaConsumer<byte[], byte[]>> readers = new ConcurrentHashMap<>();
+  private final ExecutorService threads = Executors.newFixedThreadPool(8);
 
   record Row(Table table, int member) {}
+
+  /** One partition of a consumer's topic, by its number among all queues. */
+  private record Log(int consumer, int partition) {}
 
   Stores(Workload workload, Plan plan, Credentials operator) {
     this.workload = workload;
@@ -80,23 +88,28 @@ final class Stores implements AutoCloseable {
     }
   }
 
-  /** Hands over each of these records that its topic still has. */
-  void records(List<Skipped> wanted, BiConsumer<Skipped, Message> found) {
-    wanted.stream()
-        .collect(groupingBy(record -> List.of(record.consumer(), record.partition())))
-        .values()
-        .forEach(some -> readPartition(some, found));
+  /** Those of these records that their topics still have. It reads the partitions side by side. */
+  Map<Skipped, Message> records(Collection<Skipped> wanted) {
+    Map<Skipped, Message> found = new ConcurrentHashMap<>();
+    CompletableFuture.allOf(
+            wanted.stream()
+                .collect(groupingBy(record -> new Log(record.consumer(), record.partition())))
+                .entrySet()
+                .stream()
+                .map(
+                    some ->
+                        CompletableFuture.runAsync(
+                            () -> read(some.getKey(), some.getValue(), found), threads))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+    return found;
   }
 
-  private void readPartition(List<Skipped> wanted, BiConsumer<Skipped, Message> found) {
-    Flow.Consumer flow = (Flow.Consumer) workload.flows().get(wanted.get(0).consumer());
-    int number = wanted.get(0).partition();
-    int queue = plan.spread().queueOf(number);
-    KafkaConsumer<byte[], byte[]> reader = readers.computeIfAbsent(queue, this::reader);
-    TopicPartition partition = new TopicPartition(flow.topic(), plan.spread().partitionOf(number));
+  private void read(Log log, List<Skipped> wanted, Map<Skipped, Message> found) {
+    KafkaConsumer<byte[], byte[]> reader = readers.computeIfAbsent(log, this::reader);
+    TopicPartition partition = Iterables.getOnlyElement(reader.assignment());
     NavigableMap<Long, Skipped> byOffset = new TreeMap<>();
     wanted.forEach(record -> byOffset.put(record.offset(), record));
-    reader.assign(List.of(partition));
     reader.seek(partition, byOffset.firstKey());
     while (reader.position(partition) <= byOffset.lastKey()) {
       var records = reader.poll(PATIENCE);
@@ -106,21 +119,31 @@ final class Stores implements AutoCloseable {
       for (var record : records) {
         Skipped skipped = byOffset.get(record.offset());
         if (skipped != null) {
-          found.accept(skipped, Message.decode(record.value()));
+          found.put(skipped, Message.decode(record.value()));
         }
       }
     }
   }
 
-  private KafkaConsumer<byte[], byte[]> reader(int queue) {
-    Map<String, Object> settings = KafkaSettings.reader(operator, plan.queues().get(queue));
-    // A fetch left waiting at the end of one partition would hold up the next.
+  private KafkaConsumer<byte[], byte[]> reader(Log log) {
+    String queue = plan.queues().get(plan.spread().queueOf(log.partition()));
+    Map<String, Object> settings = KafkaSettings.reader(operator, queue);
+    // A fetch left waiting at the end of a partition would hold up the next seek.
     settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    // The system's own size grows with the round trip, where the client's is 64 KB.
+    settings.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+    settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
+    var reader =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    Flow.Consumer flow = (Flow.Consumer) workload.flows().get(log.consumer());
+    reader.assign(
+        List.of(new TopicPartition(flow.topic(), plan.spread().partitionOf(log.partition()))));
+    return reader;
   }
 
   @Override
   public void close() {
+    threads.shutdown();
     readers.values().forEach(KafkaConsumer::close);
   }
 }

@@ -36,6 +36,7 @@ final class Touches {
   private final Draws draws;
   private final Replay replay;
   private final Truths truths;
+  private Map<Reference.Skipped, Message> lastRead = Map.of();
 
   Touches(Workload workload, Timeline timeline, Stores stores) {
     this.workload = workload;
@@ -91,8 +92,16 @@ final class Touches {
         skipped.add(record);
       }
     }
-    stores.records(
-        skipped, (record, event) -> found.put(record.text(), ofRecord.apply(record, event)));
+    // The judge asks for the members of records whose categories it has just asked for.
+    if (!lastRead.keySet().containsAll(skipped)) {
+      lastRead = stores.records(skipped);
+    }
+    for (Reference.Skipped record : skipped) {
+      Message event = lastRead.get(record);
+      if (event != null) {
+        found.put(record.text(), ofRecord.apply(record, event));
+      }
+    }
     return found;
   }
 
