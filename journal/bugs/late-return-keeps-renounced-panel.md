@@ -8,6 +8,20 @@ My first scenario passed in all of 8 seeds. There the enforcer reached wardens a
 
 **To see it.** In `LossScenario`, isolate one enforcer for 100 s while editions follow each other, keep it from the wardens for 12 s more, wait, and begin an outage. It stopped early in 3 of 4 seeds. So it did in one run of nine real enforcers, where it alone refused work for 11 s of a 14 s outage.
 
-**A fix that was tried, and is not in.** It is d7b83b7b, with its test. In `HeldReserve.add`, an enforcer that gets a reserve while it has none asks for the same signers under a new number. The roots keep an entry for longer than its holder keeps the reserve, so no dropped entry goes unnoticed. All 4 seeds then passed.
+**Fix.** In `HeldReserve.add`, an enforcer that gets a reserve while it has none asks for the same signers under a new number. The roots keep an entry for longer than its holder keeps the reserve, so no dropped entry goes unnoticed.
+It is the step that an enforcer already takes when it finds its panel listed, so the protocol has no new message or rule.
 
-But the simulation's seed 61, which passes without it, then ends with "an enforcer delivers nothing". In its trace, each change of the recovery is drawn as a choice, and none lifts a policy that allows nothing. So the scenario seems at fault, and any change of timing can bring that out. It must be mended, and that checked independently, before the fix goes in.
+**Test.** `LateReturnTest`. Seeds 1, 2 and 4 fail without the fix. It was not repeated with real processes.
+
+## The scenario that held the fix up
+
+With the fix, the simulation's seed 61 ended with "an enforcer delivers nothing", so d7b83b7b was taken back. A second model, which wrote neither the fix nor the scenario, found the scenario wrong.
+The trace now names each edition's version. Version 3 allows nothing, and the recovery's editions 7 to 17 are all of version 3: each change was drawn as a choice, which cannot lift a policy. Each was acknowledged within 0.2 s. **No enforcer was allowed to deliver.**
+
+The recovery now calls `RootProcess.loosen`. While the leader's edition allows nothing, that makes the one change which lifts this: a policy, or else grants. In every other state it draws as before. The limit of 25 terms and all that the end of a run demands are unchanged.
+
+| Check | Result |
+| --- | --- |
+| A holder that never fetches a missed edition, seeds 1 to 50 | Caught in 44, by the old scenario and by the new |
+| Seeds 1 to 300 with the fix | No violation, and every mark reached |
+| The model `cosigners` with `RENOUNCING` | Holds, and fails without each of its three parts. It checks safety, and is unchanged |

@@ -33,7 +33,10 @@ final class FenceChecker {
     int allowed = Policies.allowed(policy);
     Integer earlier = allowedByVersion.putIfAbsent(policy.edition(), allowed);
     if (earlier == null) {
-      root.log(() -> "version " + policy.edition() + " allows " + Integer.toBinaryString(allowed));
+      root.log(
+          () ->
+              "edition %d, of version %d, allows %s"
+                  .formatted(policy.edition(), policy.version(), Integer.toBinaryString(allowed)));
       if (policy.edition() > policy.version()) {
         root.mark(Mark.CHOICES_COMMITTED);
       }

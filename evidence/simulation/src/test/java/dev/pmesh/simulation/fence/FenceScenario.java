@@ -78,7 +78,7 @@ public final class FenceScenario {
 
   private @Nullable String lacking(long before) {
     if (mesh.checker.newest() == before) {
-      mesh.change(Policies.ALL);
+      mesh.loosen();
       return "no change is committed";
     }
     if (!mesh.roots.stream().allMatch(root -> root.node().isMember())) {
@@ -89,7 +89,7 @@ public final class FenceScenario {
     }
     boolean flowing = mesh.enforcers.stream().allMatch(e -> e.node().deliveredUnder() > before);
     if (!flowing && mesh.checker.acknowledged() == mesh.checker.newest()) {
-      mesh.change(Policies.ALL);
+      mesh.loosen();
     }
     if (!flowing) {
       return "an enforcer delivers nothing";

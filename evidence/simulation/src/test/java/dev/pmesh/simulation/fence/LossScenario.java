@@ -78,6 +78,22 @@ public final class LossScenario {
     outage();
   }
 
+  /**
+   * The same after its reserve has ended, when the roots no longer list the renounced panel. It
+   * reaches its signers before a warden, so it has no other cause to replace them.
+   */
+  public void runWithALateReturn() {
+    warmUp();
+    String one = world.pick(mesh.enforcers).name();
+    long away = (TERMS_OF_RESERVE + 3) * TERM;
+    mesh.network.isolate(away, Set.of(one));
+    mesh.network.cut(away + 3 * TERM, (from, to) -> from.equals(one) && to.startsWith("warden"));
+    world.run(4 * TERM);
+    changing = false;
+    world.run(away + 7 * TERM);
+    outage();
+  }
+
   private void warmUp() {
     world.await(10 * TERM, SECOND, () -> mesh.checker.acknowledged() > 0 ? null : change());
     world.run(8 * TERM + world.between(0, 3 * TERM));

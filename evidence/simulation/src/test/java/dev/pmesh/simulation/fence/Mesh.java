@@ -131,6 +131,13 @@ final class Mesh {
     }
   }
 
+  void loosen() {
+    for (Post<RootProcess> post : roots) {
+      RootProcess root = post.node();
+      root.after(0, root::loosen);
+    }
+  }
+
   void acknowledge(RootProcess root, long version) {
     if (checker.acknowledge(root, version)) {
       enforcers.forEach(post -> post.node().deliverAll());

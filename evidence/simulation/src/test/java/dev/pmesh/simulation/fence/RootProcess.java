@@ -8,6 +8,8 @@ import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.ledger.Timekeeper;
 import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.policy.Choices;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
@@ -161,6 +163,29 @@ final class RootProcess extends Node {
   }
 
   /** An admin's change, which only the leader takes. */
+  /**
+   * Any change that allows more. While nothing at all is allowed, it is the one that lifts this,
+   * since no enforcer may deliver however many others are drawn.
+   */
+  void loosen() {
+    if (raft == null
+        || !raft.isLeader()
+        || mesh.restore.willBeAbandoned()
+        || raft.view().suspended()
+        || raft.view().policy().version() == 0
+        || Policies.allowed(raft.inForce()) != 0) {
+      change(Policies.ALL);
+      return;
+    }
+    Policy rules = raft.view().policy();
+    long version = rules.version() + 1;
+    mesh.proposed = Math.max(mesh.proposed + (mesh.consenting ? 1 : 0), version);
+    raft.submit(
+        Policies.allowed(rules.compiled().inForce(1, Choices.NONE)) == Policies.ALL
+            ? Policies.choose(raft.inForce().edition(), Policies.ALL)
+            : Policies.change(rules, version, Policies.ALL, false, mesh.consenting));
+  }
+
   void change(int allowed) {
     if (raft != null && raft.isLeader() && !mesh.restore.willBeAbandoned()) {
       Ledger.View view = raft.view();

@@ -192,8 +192,7 @@ public final class Cosigner {
     if (silent.stream()
         .anyMatch(
             one -> one.getHolder() == self.getHolder() && one.getPanel().equals(panel.wanted()))) {
-      // The same signers will do, under a number that none has renounced.
-      panel.want(panel.wanted().getSignersList());
+      panel.renumber();
     }
   }
 

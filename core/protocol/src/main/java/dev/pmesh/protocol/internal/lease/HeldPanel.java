@@ -52,6 +52,13 @@ final class HeldPanel {
     wanted = Panel.newBuilder().setNumber(++serial).addAllSigners(signers).build();
   }
 
+  /** The same signers will do, under a number that none has renounced. */
+  void renumber() {
+    if (wanted.getSignersCount() > 0) {
+      want(wanted.getSignersList());
+    }
+  }
+
   /** Whether a reserve with this panel may be used. If so, its panel is the current one. */
   boolean accept(long number, long now) {
     if (number == wanted.getNumber() && number != current.getNumber()) {

@@ -104,6 +104,10 @@ public final class HeldReserve {
     if (reserve.getRestored() == directory.getRestored()
         && (held == null || expiry - held.expiry > 0)
         && panel.accept(reserve.getPanel(), clock.getAsLong())) {
+      if (remaining(clock.getAsLong()) == 0) {
+        // The roots may have dropped this holder, and with it the word that its panel is renounced.
+        panel.renumber();
+      }
       cover = new Cover(expiry, reserve.getFollows(), reserve.getSerial());
     }
   }
