@@ -53,7 +53,9 @@ With a single request under way, a change would wait for the 250 ms of the editi
 | Bytes a withdrawal to an enforcer: integers; UUIDs | 280; 4,492 | 6; 17 | 100 |
 | Restart of all: integers; UUIDs | 26; 86 s, the latter with 3.9 million | 11; 17 s | 10 s: missed |
 
-The restart's figure includes two commands' JVMs. With UUIDs a cold start reads, copies, sends, hashes and writes the 288 MB in turn, since each start founds a new log. That is read from the code, not profiled.
+The restart's figure includes two commands' JVMs. With UUIDs a cold start reads, copies, sends, hashes and writes the 288 MB in turn, since each start founds a new log. 
+One later profile of such a restart with UUIDs, on a machine too crowded to time it, found no step to remove. In CPU seconds on a root: replaying the old log 1.5, copying that state to a file 0.6, sending the seed 1.1 at its source or storing it 0.6, writing and loading the first snapshot 0.9, and packing the import's audit beside them 2.6.
+Those come on top of a JVM's start, and rule 7 then lets nothing be fenced for one term of 4 s. To get under 10 s, a root would have to reuse its own snapshot when it equals the seed, which changes how a cold start is agreed. That was not built.
 
 **Sending keys moved work to the enforcers, which I had not counted.** A leaf that arrives is only stored, while a key made its leaf be listed and packed again: 1 ms and 2 MB of garbage for an edition of 250.
 With 2,000 enforcers on ten cores, the first round of `ConsentBenchmark` then had a median of 46 s, and the enforcers took 7.4 of the cores. Flipping the bit in a copy of the bitmap takes 0.18 ms and 220 KB, mostly for the copies of branches.

@@ -56,7 +56,45 @@ Each row is one run of `ConsentBenchmark --enforcers 2000` on eight cores of a m
 | After | 600,000 | 0 | 25, 19, 21 | 33, 26, 28 | 1,149, 991, 1,846 | 110 to 124 |
 
 So no gain is shown there, and a loss is not ruled out. Why the runs without the storm were worse was not found. Two guesses: sparse leaves are packed again for each key, and the storm slowed the roots' audit, and so made editions rarer.
-Nothing slows editions down when enforcers fall behind. That is the next thing to try.
+The next section has what was found later.
+
+## Why 2,000 enforcers collapsed on eight cores
+
+The benchmark puts 200 enforcers in each of ten new JVMs, and 50 on each lease thread. Each applies every key, which makes two million keys a second. All runs below had eight cores to themselves, on a virtual machine whose others had a load of 150 to 600. Once 15% of its time was stolen. So runs that are minutes apart compare badly.
+
+| Share of an enforcers' process, second round | Applying keys | Collector | Compilers |
+| --- | --- | --- | --- |
+| Before, 18 million earlier choices | 16% | 39% | 11% |
+| With the first two cures below, 600,000 | 30% | 19% | 26% |
+| With all, 600,000 | 27% | 16% | 34% |
+
+The work was more than the cores had. A lease thread then falls over 4 s behind, and its enforcers' slices run out although their reserves have not. Fetches hardly appear in the profiles.
+
+| Cause | Cure | Its gain alone |
+| --- | --- | --- |
+| A scattered key copied a branch of 256 references, which the collector then traced and moved | Branches of 16. A lookup takes as many steps as before | An edition of 250 among 18 million: from 173 to 76 KB, and from 180–215 to 158–180 µs |
+| Editions kept their pace of 250 ms however far behind the enforcers were | `EditionPace`: the next waits until the last but one is fenced, for 1 s at most. A client spreads its requests over that second | Not timed alone |
+| With 600,000 choices a leaf is a list, and was unpacked and packed for each key. That is why the smaller set was the slower | One key is inserted into a copy | From 155 to 88 KB, and from 306–330 to 195–241 µs |
+| An enforcer whose grants were 0.8 s late dialled a third warden: a handshake, and a third copy of each edition | It does not while a warden whose last grant was good still sends anything | New sockets of one process after the first round: 177 with the cures above it, and 38 with all, in one run each |
+
+The microseconds are a thread's CPU, in four rounds of one run with 40 copies of the choices, on crowded cores.
+
+| `ConsentBenchmark`, one run each | Code | Each round's median, s | Its p99 | Lapsed leases |
+| --- | --- | --- | --- | --- |
+| 2,000 enforcers, 600,000 choices, with no optimizing compiler (`-XX:TieredStopAtLevel=1`), one after the other | After | 2.0, 1.6, 1.8 | 3.1, 2.7, 3.6 | 0, 0, 0 |
+| | Before | 15.8, 12.5, 15.4 | 21, 18, 21 | 889, 478, 1,230 |
+| 700 enforcers, 600,000, one after the other | Before | 1.29, 0.65, 0.48 | 2.2, 1.16, 0.84 | 0, 0, 0 |
+| | After | 1.28, 0.55, 0.41 | 2.5, 0.98, 0.67 | 0, 0, 0 |
+| 2,000 and 600,000, at a load of 300 | The first two cures | 29, 20, 19 | 35, 25, 25 | 1,259, 653, 767 |
+| The same, at 500 to 600 | After | 25, 17, 14 | 31, 24, 19 | 957, 818, 438 |
+| 2,000 and 18 million; the enforcers started in 96 s | Before | 7.8, 3.6, 3.2 | 10.6, 5.0, 7.4 | 54, 0, 45 |
+| The same, but they took 188 s | After | 14.6, 4.8, 5.4 | 20, 6.4, 12.5 | 501, 0, 199 |
+
+**So the collapse is gone only where the compilers are out of the way, and the goal of 1 s is missed.** With default JVMs no gain is shown for 2,000. Ten JVMs that compile at once take up to a third of the enforcers' CPU for minutes, and meanwhile run slow code.
+What is left of a key is about 0.7 µs, mostly cache misses, and at least as much again in the collector. For 2,000 enforcers that is three cores or more, whatever the pace. For one enforcer on its own machine it is under 2 ms a second.
+82dfd128 was not run. It sent leaves, which cost an enforcer less CPU than keys do, and 47 times the bytes or more.
+
+Not kept: finding all leaves in a loop of their own, so that their cache misses overlap (152–169 µs against 155–206, which is noise). Not built: sharing one copy of the choices among a process's enforcers, which would help only this benchmark. Nor a pace of over 1 s: it saves no key, and one lost enforcer would keep withdrawals from all others for that long.
 
 ## What failed
 

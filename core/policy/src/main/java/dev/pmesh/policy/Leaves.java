@@ -127,6 +127,11 @@ final class Leaves {
     if (flipped != null) {
       return flipped;
     }
+    byte[] inserted =
+        added.length == 1 && removed.length == 0 ? inserted(leaf, place, added[0]) : null;
+    if (inserted != null) {
+      return inserted;
+    }
     long[] old = keys(leaf);
     long[] keys = new long[old.length + added.length];
     int size = 0;
@@ -159,6 +164,32 @@ final class Leaves {
       set(next, 2 + wordOf(key), word(next, 2 + wordOf(key)) & ~(1L << key));
     }
     return removed.length == 0 || size(next) > DENSE ? next : null;
+  }
+
+  /** The usual change among scattered ids: one more key in a leaf with no bitmap, that stays so. */
+  private static byte @Nullable [] inserted(byte[] leaf, int place, long key) {
+    if (word(leaf, 0) != 0) {
+      return null;
+    }
+    int at = 1;
+    int inBlock = 1;
+    for (int i = 1; i < length(leaf); i++) {
+      long there = word(leaf, i);
+      if (there == key) {
+        return leaf;
+      }
+      at += there < key ? 1 : 0;
+      inBlock += there >>> BLOCK_BITS == key >>> BLOCK_BITS ? 1 : 0;
+    }
+    if (inBlock > DENSE) {
+      return null;
+    }
+    byte[] next = blank(place, length(leaf) + 1);
+    int split = HEAD + at * Long.BYTES;
+    System.arraycopy(leaf, HEAD, next, HEAD, split - HEAD);
+    System.arraycopy(leaf, split, next, split + Long.BYTES, leaf.length - split);
+    set(next, at, key);
+    return next;
   }
 
   private static boolean areIn(long block, long[] ascending) {

@@ -14,15 +14,21 @@ import java.util.stream.LongStream;
  * million in a row take 9 MB.
  */
 final class MemberSet {
-  static final int FAN = 256;
+  static final int PLACES = 1 << 16;
   static final long[] NO_KEYS = {};
 
-  private static final int PLACES = FAN * FAN;
+  /**
+   * Leaves in a branch. An edition's keys are scattered, so each copies a branch of its own, which
+   * the collector then has to trace and move. See journal/slow-fences.md.
+   */
+  private static final int FAN = 16;
+
+  private static final int BRANCHES = PLACES / FAN;
   private static final int END = 0;
   private static final byte[] NO_LEAF = Leaves.pack(0, NO_KEYS, 0);
   private static final byte[][] NO_LEAVES = filled(new byte[FAN][], NO_LEAF);
 
-  static final MemberSet EMPTY = new MemberSet(filled(new byte[FAN][][], NO_LEAVES), 0, 0);
+  static final MemberSet EMPTY = new MemberSet(filled(new byte[BRANCHES][][], NO_LEAVES), 0, 0);
 
   private final byte[][][] branches;
 
@@ -116,16 +122,17 @@ final class MemberSet {
   MemberSet with(long[] added, long[] removed) {
     Grouped in = new Grouped(added);
     Grouped out = new Grouped(removed);
-    List<byte[]> changed = new ArrayList<>();
+    byte[][] changed = new byte[Math.min(PLACES, added.length + removed.length)][];
+    int count = 0;
     for (int place = Math.min(in.place(), out.place());
         place < PLACES;
         place = Math.min(in.place(), out.place())) {
       byte[] leaf = Leaves.with(leaf(place), place, in.take(place), out.take(place));
       if (!Arrays.equals(leaf, leaf(place))) {
-        changed.add(leaf);
+        changed[count++] = leaf;
       }
     }
-    return replacing(changed);
+    return replacing(Arrays.copyOf(changed, count));
   }
 
   /** Keys by their places. */
@@ -156,6 +163,9 @@ final class MemberSet {
       if (next == from) {
         return NO_KEYS;
       }
+      if (next == from + 1) {
+        return new long[] {keys[(int) order[from]]};
+      }
       long[] some = new long[next - from];
       Arrays.setAll(some, i -> keys[(int) order[from + i]]);
       Arrays.sort(some);
@@ -163,8 +173,8 @@ final class MemberSet {
     }
   }
 
-  private MemberSet replacing(List<byte[]> leaves) {
-    if (leaves.isEmpty()) {
+  private MemberSet replacing(byte[][] leaves) {
+    if (leaves.length == 0) {
       return this;
     }
     byte[][][] next = branches.clone();
@@ -189,7 +199,7 @@ final class MemberSet {
    */
   BitSet touchedSince(MemberSet older) {
     BitSet places = new BitSet();
-    for (int branch = 0; branch < FAN; branch++) {
+    for (int branch = 0; branch < BRANCHES && branches != older.branches; branch++) {
       for (int i = 0; i < FAN && branches[branch] != older.branches[branch]; i++) {
         if (branches[branch][i] != older.branches[branch][i]) {
           places.set(branch * FAN + i);
@@ -237,7 +247,7 @@ final class MemberSet {
     while (true) {
       long number = shared ? Integer.reverseBytes(in.getInt()) : in.getNumber();
       if (number == END) {
-        return replacing(leaves);
+        return replacing(leaves.toArray(byte[][]::new));
       }
       int place = (int) Objects.checkIndex(number - 1, PLACES);
       leaves.add(shared ? Leaves.read(place, in) : Leaves.readSteps(place, in));

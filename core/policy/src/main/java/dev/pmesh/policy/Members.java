@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  */
 public final class Members {
   /** How many {@linkplain #part parts} there are. */
-  public static final int PARTS = MemberSet.FAN;
+  public static final int PARTS = 256;
 
   private static final int MAX_LENGTH = 1024;
   private static final String LARGEST = String.valueOf(Long.MAX_VALUE);
@@ -148,7 +148,7 @@ public final class Members {
 
   /** Which of 256 parts of all members has a key. A change of one part copies no other. */
   public static int part(long key) {
-    return MemberSet.place(key) / MemberSet.FAN;
+    return MemberSet.place(key) / (MemberSet.PLACES / PARTS);
   }
 
   /**

@@ -61,8 +61,8 @@ final class WardenLines {
     long now = System.nanoTime();
     long halfAReview = REVIEW.toNanos() / 2;
     if (now - reviewedNanos >= halfAReview) {
-      reviewedNanos = now;
       review();
+      reviewedNanos = now;
     }
     origin.holder().tick();
     if (now - renewedNanos >= origin.term().toNanos() / RENEWALS_A_TERM - halfAReview) {
@@ -169,6 +169,12 @@ final class WardenLines {
       lines.stream().filter(this::isSpare).findFirst().ifPresent(this::move);
       return;
     }
+    // Not from now: after a pause of this process, what has come meanwhile may be still unread.
+    long lately = reviewedNanos - REVIEW.toNanos();
+    if (lines.stream().anyMatch(line -> line.busySince(lately))) {
+      // Another line would add a handshake, and a third copy of each edition, to the overload.
+      return;
+    }
     if (lines.size() < LINES && ++shortReviews % REVIEWS_A_SEARCH == FIRST_SEARCH) {
       onAllFailing.run();
     }
@@ -193,9 +199,9 @@ final class WardenLines {
   }
 
   /**
-   * Wardens that are frozen or cut off from the roots look just like an outage or an overload, in
-   * which moving only costs handshakes. So both lines stay, and a third tries other wardens, ever
-   * less often. It goes to other cells first.
+   * Wardens that are frozen or cut off from the roots look just like an outage, in which moving
+   * only costs handshakes. So both lines stay, and a third tries other wardens, ever less often. It
+   * goes to other cells first.
    */
   private void roam() {
     barrenReviews++;

@@ -24,7 +24,10 @@ import java.util.concurrent.ForkJoinPool;
  */
 final class ChoiceQueue {
   /** Enough for a request to be on its way every {@link #PACE} while each waits for an edition. */
-  private static final int MOST_SENDERS = 8;
+  private static final int BRISK_SENDERS = 6;
+
+  /** The others follow ever more slowly, so that some are left when editions are a second apart. */
+  private static final int MOST_SENDERS = 12;
 
   private static final Duration PACE = Duration.ofMillis(40);
   private static final int MOST_CHOICES = 500_000;
@@ -73,7 +76,8 @@ final class ChoiceQueue {
     if (!unsent.isEmpty() && senders < MOST_SENDERS) {
       senders++;
       long wait = Math.max(0, nextSending - System.nanoTime());
-      nextSending = System.nanoTime() + wait + PACE.toNanos();
+      nextSending =
+          System.nanoTime() + wait + PACE.toNanos() * Math.max(1, senders - BRISK_SENDERS);
       THREADS.execute(() -> sendAfter(Duration.ofNanos(wait)));
     }
   }

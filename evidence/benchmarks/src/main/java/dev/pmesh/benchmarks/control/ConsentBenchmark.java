@@ -66,6 +66,14 @@ public final class ConsentBenchmark implements Callable<Integer> {
           "Adds a round in which the zone of the roots' leader freezes. Use it with --cells 0.")
   private boolean freezeZone;
 
+  @Option(
+      names = "--freeze-machine",
+      description = "Adds one in which a tenth of the enforcers do.")
+  private boolean freezeMachine;
+
+  @Option(names = "--outage", description = "Ends by killing all control nodes, under panels.")
+  private boolean outage;
+
   @Option(names = "--uuids", description = "Members have these, and not integers.")
   private boolean uuids;
 
@@ -104,21 +112,35 @@ public final class ConsentBenchmark implements Callable<Integer> {
       // Each enforcer has its own copy, and another while it joins.
       long each = Math.min(uuids ? Long.MAX_VALUE : MEMBERS / 6, imported * 9L);
       fleet.hostHeapMb += (int) ((2 * each * enforcers / Fleet.HOSTS) >> 20);
-      fleet.panels = freezeZone;
+      fleet.panels = freezeZone || freezeMachine || outage;
       fleet.startEnforcers(enforcers, blocks);
       print("mass start, JVMs included: %.0f ms", millis(start, fleet.awaitLeases(version, start)));
       for (int round = 0; round < 3; round++) {
         round(fleet, consent);
       }
-      if (freezeZone) {
-        List<Child> zone = fleet.leadersZone(admin);
-        CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
-            .execute(() -> zone.forEach(Child::pause));
-        round(fleet, consent);
+      if (fleet.panels) {
+        fail(fleet, consent, fleet.leadersZone(admin));
       }
     }
     MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
     return 0;
+  }
+
+  private void fail(Fleet fleet, ConsentClient consent, List<Child> zone)
+      throws InterruptedException {
+    if (outage) {
+      long start = System.nanoTime();
+      fleet.control().forEach(Child::kill);
+      while (fleet.lapsesSince(start) == 0) {
+        Thread.sleep(100);
+      }
+      print("from the outage to the first lapse: %.0f ms", millis(start, System.nanoTime()));
+    } else {
+      List<Child> lost = freezeZone ? zone : fleet.hosts.subList(0, 1);
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
+          .execute(() -> lost.forEach(Child::pause));
+      round(fleet, consent);
+    }
   }
 
   private void round(Fleet fleet, ConsentClient consent) throws InterruptedException {

@@ -3,7 +3,6 @@ package dev.pmesh.control.root;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.audit.RootAuditWriter;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.rpc.Access;
@@ -37,9 +36,6 @@ import java.util.concurrent.LinkedBlockingQueue;
  * Audits and commits members' choices in batches, since every enforcer must answer each edition.
  */
 final class ConsentDesk implements AutoCloseable {
-  /** See journal/consent.md for what an edition costs. */
-  private static final Duration PACE = Duration.ofMillis(250);
-
   private static final int MAX_WAITING = 2_000;
   private static final int RECORDS_AT_ONCE = 2_000;
 
@@ -51,6 +47,7 @@ final class ConsentDesk implements AutoCloseable {
       CompletableFuture<Edition> edition) {}
 
   private final Consensus consensus;
+  private final EditionPace pace;
   private final RootAuditWriter audit;
 
   /** Apart, so that no member waits behind an import. */
@@ -60,9 +57,9 @@ final class ConsentDesk implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-consent").build());
-  private long notBefore = System.nanoTime();
 
-  ConsentDesk(Consensus consensus, Credentials credentials) {
+  ConsentDesk(Consensus consensus, EditionPace pace, Credentials credentials) {
+    this.pace = pace;
     this.consensus = consensus;
     this.audit = new RootAuditWriter(credentials, Duration.ofSeconds(3));
     this.importsAudit = new RootAuditWriter(credentials, Duration.ofSeconds(3));
@@ -159,8 +156,7 @@ final class ConsentDesk implements AutoCloseable {
     if (waiting.isEmpty()) {
       return;
     }
-    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(notBefore - System.nanoTime()));
-    notBefore = System.nanoTime() + PACE.toNanos();
+    pace.await(consensus.local().map(ledger -> ledger.inForce().edition()).orElse(0L));
     List<Request> batch = new ArrayList<>();
     int room = StampedChoices.LARGEST_BATCH;
     while (!waiting.isEmpty() && waiting.element().choices.getChoicesCount() <= room) {

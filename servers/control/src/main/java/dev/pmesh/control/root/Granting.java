@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the lease side of a root on its own thread, and keeps it up to date with the ledger. */
-final class Granting {
+final class Granting implements EditionPace.Holders {
   private static final Logger LOG = LoggerFactory.getLogger(Granting.class);
 
   private final LeaseThread thread = new LeaseThread();
@@ -39,7 +39,8 @@ final class Granting {
     return endpoint;
   }
 
-  long clear() {
+  @Override
+  public long clear() {
     return clear;
   }
 
@@ -56,7 +57,8 @@ final class Granting {
     return roster;
   }
 
-  void awaitClear(long version, Duration patience) {
+  @Override
+  public void awaitClear(long version, Duration patience) {
     if (clearing.enterWhenUninterruptibly(clearing.newGuard(() -> clear >= version), patience)) {
       clearing.leave();
     }

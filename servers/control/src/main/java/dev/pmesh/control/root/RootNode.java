@@ -116,7 +116,7 @@ public final class RootNode implements Closeable {
     losses = new Losses(consensus, granting, recovery, revocations::all, config.longestTerm());
     witness = new WitnessService(consensus, credentials, config.longestTerm(), pulse::isStalled);
     desk = new PolicyDesk(consensus, compiler, copies, recovery, credentials, config.longestTerm());
-    choices = new ConsentDesk(consensus, credentials);
+    choices = new ConsentDesk(consensus, new EditionPace(granting), credentials);
     members = new MemberReports(consensus, credentials);
   }
 

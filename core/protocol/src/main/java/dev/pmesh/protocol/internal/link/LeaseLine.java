@@ -64,6 +64,7 @@ public final class LeaseLine {
   private boolean answered;
   private boolean awaiting = true;
   private long awaitingSince = System.nanoTime();
+  private long heardAt;
   private boolean generous;
   private long generousAt = System.nanoTime();
   private long grantor;
@@ -103,6 +104,14 @@ public final class LeaseLine {
   /** Whether it answers promptly with most of a term, and so is in touch with the roots. */
   public boolean generous() {
     return generous && !overdue();
+  }
+
+  /**
+   * Whether its last grant was most of a term, and it has sent something since that time. If the
+   * next grant is late, the grantor or this holder is then only working off a queue.
+   */
+  public boolean busySince(long nanos) {
+    return generous && !silentFor(term()) && heardAt - nanos > 0;
   }
 
   /** Whether it has answered, but with little or nothing, for at least this long. */
@@ -203,6 +212,7 @@ public final class LeaseLine {
 
     @Override
     public void onNext(LeaseNotice notice) {
+      heardAt = System.nanoTime();
       if (!notice.getPiece().isEmpty()) {
         pieces = pieces.concat(notice.getPiece());
         origin.holder.expectUpdate();
