@@ -74,6 +74,7 @@ class TrinoTest {
         profiles.faith: {categories: [religion], absent: true}
         lake.dw.members.faith: {categories: [religion], absent: true}
         lake.dw.renamed.faith: {categories: [religion], absent: true}
+        lake.dw.nested.about.faith: {categories: [religion], absent: true}
         lake.one.members.b: {categories: [religion], absent: true}
         lake.two.members.b: {categories: [religion], absent: true}
         lake.h.customer.c_mktsegment: {categories: [religion], absent: true}
@@ -266,6 +267,15 @@ class TrinoTest {
   }
 
   @Test
+  void aSourceForAFieldLabelsItsColumn() throws SQLException {
+    mesh.sql(
+        "etl", "CREATE TABLE nested AS SELECT 1 id, cast(ROW('jain') AS ROW(faith varchar)) about");
+    mesh.assertBlocked("analyst", "SELECT about.faith FROM nested", "SELECT about FROM nested");
+    assertThat(mesh.sql("analyst", "SELECT id FROM nested")).containsExactly("1");
+    assertThat(mesh.sql("matcher", "SELECT about.faith FROM nested")).containsExactly("jain");
+  }
+
+  @Test
   void labelsOutliveRenamesTimeTravelAndCompaction() throws SQLException {
     mesh.sql("etl", "CREATE TABLE renamed AS SELECT 1 id, 'a' name, 'quaker' faith");
     String first =
@@ -293,7 +303,7 @@ class TrinoTest {
 
   /** Last, as the guard then adds that category to all that it reads, until Trino restarts. */
   @Test
-  @Order(Order.DEFAULT + 4)
+  @Order(Order.DEFAULT + 5)
   void copiesAndRunningQueriesFollowASourceThatGainsACategory() throws Exception {
     Pages running =
         new Pages(
@@ -637,6 +647,35 @@ class TrinoTest {
 
   @Test
   @Order(Order.DEFAULT + 3)
+  void noChangeOfATableCommitsBesideAnErasure() throws Exception {
+    mesh.sql("etl", "CREATE TABLE altered AS SELECT 1 a, 2 b");
+    List<String> changes =
+        List.of(
+            "COMMENT ON TABLE %s IS 'x'",
+            "COMMENT ON COLUMN %s.a IS 'x'",
+            "ALTER TABLE %s ADD COLUMN c int",
+            "ALTER TABLE %s ALTER COLUMN a SET DATA TYPE bigint",
+            "ALTER TABLE %s SET PROPERTIES format = 'ORC'",
+            "ALTER TABLE %s RENAME COLUMN a TO d",
+            "ALTER TABLE %s DROP COLUMN b",
+            "ANALYZE %s",
+            "DROP TABLE %s");
+    List<Pages> begun = new ArrayList<>();
+    for (String change : changes) {
+      begun.add(new Pages(mesh, "etl", change.formatted("lake.dw.altered")));
+    }
+
+    mesh.pmesh("consent", "erase", "--again");
+
+    for (Pages each : begun) {
+      assertThat(each.untilError()).contains("an erasure has run");
+    }
+    mesh.sql(
+        "etl", changes.stream().map(change -> change.formatted("altered")).toArray(String[]::new));
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 4)
   void nobodyReadsAnErasedMemberWhomTheLakeStillHas() throws SQLException {
     mesh.sql("etl", "CREATE TABLE swipes AS SELECT * FROM (VALUES '50', '050', NULL) t(member)");
     assertThat(mesh.tryPmesh("consent", "erase", "50", "--trino", mesh.shard(0)).output())

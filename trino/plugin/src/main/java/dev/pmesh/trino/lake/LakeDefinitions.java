@@ -46,6 +46,10 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
     return table;
   }
 
+  private void alter(ConnectorSession session, Runnable work) {
+    lookups.query(session).alter(work);
+  }
+
   /** Notes what the policy says of its present names, which a change is about to take away. */
   private void keepNames(Query query, LakeTable table, String destination) {
     query.check(
@@ -83,9 +87,14 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
   @Override
   public void dropTable(ConnectorSession session, ConnectorTableHandle handle) {
     LakeTable table = change(session, handle);
-    lake.unfinished().begin(table.metadata().location());
-    stock.dropTable(session, handle);
-    lake.unfinished().finish(table.metadata().location());
+    String folder = table.metadata().location();
+    alter(
+        session,
+        () -> {
+          lake.unfinished().begin(folder);
+          stock.dropTable(session, handle);
+          lake.unfinished().finish(folder);
+        });
     lake.ledger().retire(table.metadata().uuid());
   }
 
@@ -98,12 +107,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
     String name = Tables.policyName(lake.nameOf(to));
     keepNames(query, table, name);
     table.register(name, List.of());
-    var unused =
-        query.apartFromErasures(
-            () -> {
-              stock.renameTable(session, handle, to);
-              return true;
-            });
+    alter(session, () -> stock.renameTable(session, handle, to));
   }
 
   @Override
@@ -112,7 +116,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
     LakeTable table = change(session, handle);
     keepNames(lookups.query(session), table, table.name());
     table.register(table.name(), List.of(to));
-    stock.renameColumn(session, handle, column, to);
+    alter(session, () -> stock.renameColumn(session, handle, column, to));
   }
 
   @Override
@@ -120,7 +124,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
       ConnectorSession session, ConnectorTableHandle handle, ColumnHandle column) {
     LakeTable table = change(session, handle);
     keepNames(lookups.query(session), table, table.name());
-    stock.dropColumn(session, handle, column);
+    alter(session, () -> stock.dropColumn(session, handle, column));
   }
 
   @Override
@@ -137,7 +141,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
     }
     LakeTable table = change(session, handle);
     table.register(table.name(), List.of(column.getName()));
-    stock.addColumn(session, handle, column, position);
+    alter(session, () -> stock.addColumn(session, handle, column, position));
   }
 
   /** Like a comment, a default is listed to every client. */
@@ -146,7 +150,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
       ConnectorSession session, ConnectorTableHandle handle, ColumnHandle column, String value) {
     requireNoSecret(lookups.query(session));
     change(session, handle);
-    stock.setDefaultValue(session, handle, column, value);
+    alter(session, () -> stock.setDefaultValue(session, handle, column, value));
   }
 
   @Override
@@ -154,7 +158,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
       ConnectorSession session, ConnectorTableHandle handle, Optional<String> comment) {
     requireNoSecret(lookups.query(session));
     change(session, handle);
-    stock.setTableComment(session, handle, comment);
+    alter(session, () -> stock.setTableComment(session, handle, comment));
   }
 
   @Override
@@ -165,7 +169,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
       Optional<String> comment) {
     requireNoSecret(lookups.query(session));
     change(session, handle);
-    stock.setColumnComment(session, handle, column, comment);
+    alter(session, () -> stock.setColumnComment(session, handle, column, comment));
   }
 
   @Override
@@ -217,14 +221,14 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
       ConnectorTableHandle handle,
       Map<String, Optional<Object>> properties) {
     change(session, handle);
-    stock.setTableProperties(session, handle, properties);
+    alter(session, () -> stock.setTableProperties(session, handle, properties));
   }
 
   @Override
   public void dropDefaultValue(
       ConnectorSession session, ConnectorTableHandle handle, ColumnHandle column) {
     change(session, handle);
-    stock.dropDefaultValue(session, handle, column);
+    alter(session, () -> stock.dropDefaultValue(session, handle, column));
   }
 
   @Override
@@ -236,7 +240,7 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
       Type type,
       boolean ifMissing) {
     change(session, handle);
-    stock.addField(session, handle, parent, name, type, ifMissing);
+    alter(session, () -> stock.addField(session, handle, parent, name, type, ifMissing));
   }
 
   @Override
@@ -246,34 +250,34 @@ record LakeDefinitions(ConnectorMetadata stock, Lake lake, Lookups lookups)
       ColumnHandle column,
       List<String> path) {
     change(session, handle);
-    stock.dropField(session, handle, column, path);
+    alter(session, () -> stock.dropField(session, handle, column, path));
   }
 
   @Override
   public void renameField(
       ConnectorSession session, ConnectorTableHandle handle, List<String> path, String to) {
     change(session, handle);
-    stock.renameField(session, handle, path, to);
+    alter(session, () -> stock.renameField(session, handle, path, to));
   }
 
   @Override
   public void setColumnType(
       ConnectorSession session, ConnectorTableHandle handle, ColumnHandle column, Type type) {
     change(session, handle);
-    stock.setColumnType(session, handle, column, type);
+    alter(session, () -> stock.setColumnType(session, handle, column, type));
   }
 
   @Override
   public void setFieldType(
       ConnectorSession session, ConnectorTableHandle handle, List<String> path, Type type) {
     change(session, handle);
-    stock.setFieldType(session, handle, path, type);
+    alter(session, () -> stock.setFieldType(session, handle, path, type));
   }
 
   @Override
   public void dropNotNullConstraint(
       ConnectorSession session, ConnectorTableHandle handle, ColumnHandle column) {
     change(session, handle);
-    stock.dropNotNullConstraint(session, handle, column);
+    alter(session, () -> stock.dropNotNullConstraint(session, handle, column));
   }
 }

@@ -269,4 +269,14 @@ record LakeWrites(ConnectorMetadata stock, Lake lake, Lookups lookups)
     lookups.query(session).selectWhole(lookups.table(session, table));
     return stock.getStatisticsCollectionMetadata(session, table, properties);
   }
+
+  @Override
+  public void finishStatisticsCollection(
+      ConnectorSession session,
+      ConnectorTableHandle table,
+      Collection<ComputedStatistics> statistics) {
+    lookups
+        .query(session)
+        .alter(() -> stock.finishStatisticsCollection(session, table, statistics));
+  }
 }

@@ -6,7 +6,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 
-/** Keeps a write that read a member's rows before her erasure from committing them after it. */
+/**
+ * Keeps all commits apart from erasures. A write may have read a member's rows before hers, and an
+ * erasure deletes each file that the table did not lead to when it looked.
+ */
 public final class Commits {
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
 

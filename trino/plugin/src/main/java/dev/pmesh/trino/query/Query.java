@@ -392,6 +392,16 @@ public final class Query {
     return client == null ? work.get() : engine.commits().commit(era, work);
   }
 
+  /** Commits a change of a table that writes no row. */
+  public void alter(Runnable work) {
+    var unused =
+        apartFromErasures(
+            () -> {
+              work.run();
+              return true;
+            });
+  }
+
   /**
    * Throws unless the client could read all of a table, with the members' consent. It reads none.
    */

@@ -41,6 +41,9 @@ public record Taint(Label fixed, ImmutableSet<String> sources) {
     Label label = fixed;
     for (String name : sources) {
       label = label.join(policy.source(name).orElse(Label.PUBLIC));
+      for (String field : FieldSources.inside(policy, name)) {
+        label = label.join(policy.source(field).orElseThrow());
+      }
     }
     return label;
   }
