@@ -338,6 +338,18 @@ class KeyLabelsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"MGET k:jobs", "SUNIONSTORE k:copy k:jobs"})
+  void aTransactionThatMeetsAnotherTypeIsNotBlockedAfterItsPop(String misfit) {
+    open("RPUSH k:jobs one two; RPUSH k:secret x");
+    secret("RPUSH k:secret quaker; LPOP k:secret");
+    assertThat(ads("MULTI; LPOP k:jobs; " + misfit + "; EXEC"))
+        .asInstanceOf(InstanceOfAssertFactories.LIST)
+        .startsWith((Object) "one".getBytes(UTF_8));
+    assertBlocked(() -> ads("MULTI; LPOP k:jobs; " + misfit.replace("jobs", "secret") + "; EXEC"));
+    assertThat(ads("LLEN k:jobs")).isEqualTo(1L);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "SET k:1 100000; INCR k:1, GET k:1",
     "SET k:1 100; APPEND k:1 000, GET k:1",

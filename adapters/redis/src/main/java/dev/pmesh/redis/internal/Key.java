@@ -73,7 +73,12 @@ final class Key {
   /** Gives the value of a string as it is stored, or the lack of one. */
   Object readString(Zone zone, Object reply) {
     if (!(reply instanceof byte[] stored)) {
-      readAbsence(zone);
+      // MGET gives nil for a collection too, and a transaction has judged only that one's label.
+      if (isSeen()) {
+        readState(zone);
+      } else {
+        readAbsence(zone);
+      }
       return reply;
     }
     int start = Stored.valueAt(stored);

@@ -294,7 +294,7 @@ final class KeyCall extends Call {
     for (Key key : keys) {
       if (scripted && key.use != Use.REPLACED) {
         key.readState(reader);
-      } else if (Reply.fails(reply, "WRONGTYPE")) {
+      } else if (!scripted && Reply.fails(reply, "WRONGTYPE")) {
         // It tells that some collection is there, whose seal has not come along.
         Denied.unless(key.store.readSummary(reader));
       }

@@ -74,6 +74,7 @@ record RedisOption(String name, URI url) implements KeyedStores.Server {
             .user(login[0].isEmpty() ? null : login[0])
             .password(password)
             .sslOptions(url.getScheme().equals("rediss") ? SslOptions.defaults() : null)
+            .serverDefaultProtocol()
             .timeoutMillis(PATIENCE_MILLIS)
             .build();
     return new RedisAdmin(policy, name, address(), config);
