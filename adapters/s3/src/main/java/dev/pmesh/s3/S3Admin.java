@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -33,6 +34,12 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 public final class S3Admin {
   private static final int SAMPLE = 1_000;
   private static final int PATIENCE_MILLIS = 30_000;
+  private static final int ATTEMPTS = 5;
+
+  /** The answers to a conditional delete whose object has gone or been replaced. */
+  private static final Set<Integer> OVERTAKEN = Set.of(404, 409, 412);
+
+  private record Found(Labelled object, @Nullable String tag) {}
 
   private final Policy policy;
   private final S3Client s3;
@@ -101,42 +108,71 @@ public final class S3Admin {
     return sweep.judge(ObjectItem.of(key, ObjectItem.ANY_SIZE, null), null);
   }
 
-  private Sweep.Finding judge(Sweep sweep, String bucket, String key, @Nullable String version) {
-    Sweep.Finding finding = byKey(sweep, key);
-    boolean keyTells =
-        policy
-            .consent()
-            .subject(store(bucket))
-            .filter(by -> !by.equals(ObjectItem.MEMBER))
-            .isPresent();
-    return keyTells
-        ? finding
-        : look(bucket, key, version)
-            .map(object -> sweep.judge(object.item(), object.seal()))
-            .orElse(Sweep.Finding.KEPT);
+  private boolean keyTells(String bucket) {
+    return policy
+        .consent()
+        .subject(store(bucket))
+        .filter(by -> !by.equals(ObjectItem.MEMBER))
+        .isPresent();
   }
 
-  /** With no versioning, another's object may have taken the key since it was listed. */
+  private Sweep.Finding judge(Sweep sweep, String bucket, String key, @Nullable String version) {
+    return keyTells(bucket) ? byKey(sweep, key) : judge(sweep, look(bucket, key, version));
+  }
+
+  private static Sweep.Finding judge(Sweep sweep, Optional<Found> found) {
+    return found
+        .map(Found::object)
+        .map(object -> sweep.judge(object.item(), object.seal()))
+        .orElse(Sweep.Finding.KEPT);
+  }
+
+  /** With no versioning, another's object may take the key at any time since it was listed. */
   private Sweep.Finding deleteIfStillHers(
       Sweep sweep, String bucket, String key, @Nullable String version) {
-    boolean replaceable = version == null || version.equals("null");
-    Sweep.Finding now = replaceable ? judge(sweep, bucket, key, version) : Sweep.Finding.ERASED;
-    if (now == Sweep.Finding.ERASED) {
+    if (keyTells(bucket) || !(version == null || version.equals("null"))) {
       delete(bucket, key, version);
+      return Sweep.Finding.ERASED;
     }
-    return now;
+    for (int attempt = 1; ; attempt++) {
+      Optional<Found> found = look(bucket, key, version);
+      Sweep.Finding now = judge(sweep, found);
+      try {
+        if (now == Sweep.Finding.ERASED) {
+          deleteIfUnchanged(bucket, key, version, found.orElseThrow().tag());
+        }
+        return now;
+      } catch (S3Exception e) {
+        if (attempt == ATTEMPTS || !OVERTAKEN.contains(e.statusCode())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void deleteIfUnchanged(
+      String bucket, String key, @Nullable String version, @Nullable String tag) {
+    try {
+      s3.deleteObject(it -> it.bucket(bucket).key(key).versionId(version).ifMatch(tag));
+    } catch (S3Exception e) {
+      if (e.statusCode() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+        throw e;
+      }
+      delete(bucket, key, version); // The server has no conditional delete.
+    }
   }
 
   /** Empty if it has gone since it was listed. One that needs its writer's key shows no seal. */
-  private Optional<Labelled> look(String bucket, String key, @Nullable String version) {
+  private Optional<Found> look(String bucket, String key, @Nullable String version) {
     try {
       HeadObjectResponse head = s3.headObject(it -> it.bucket(bucket).key(key).versionId(version));
-      return Optional.of(Labelled.of(key, head.metadata(), head.contentLength()));
+      return Optional.of(
+          new Found(Labelled.of(key, head.metadata(), head.contentLength()), head.eTag()));
     } catch (S3Exception e) {
       if (e.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
         return Optional.empty();
       } else if (e.statusCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
-        return Optional.of(Labelled.of(key, Map.of(), null));
+        return Optional.of(new Found(Labelled.of(key, Map.of(), null), null));
       }
       throw e;
     }
@@ -159,6 +195,7 @@ public final class S3Admin {
     long unlabelled =
         sample.stream()
             .flatMap(object -> look(bucket, object.key(), null).stream())
+            .map(Found::object)
             .filter(object -> sweep.open(object.item(), object.seal()) == null)
             .count();
     if (unlabelled > 0) {

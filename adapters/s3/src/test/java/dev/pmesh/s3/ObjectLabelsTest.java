@@ -55,6 +55,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -503,7 +504,7 @@ class ObjectLabelsTest {
     as(
         "app",
         city.about(mesh.enforcer("app").consent().of(80).subjects()),
-        () -> List.of("a", "b").forEach(key -> put("latest", key, "hers")));
+        () -> List.of("a", "b", "d").forEach(key -> put("latest", key, "hers")));
     mesh.erase(80);
     var replacing =
         new ExecutionInterceptor() {
@@ -512,6 +513,11 @@ class ObjectLabelsTest {
             if (call.request() instanceof ListMultipartUploadsRequest) {
               try (Scope request = mesh.enforcer("app").enter("entry")) {
                 put("latest", "b", "newer");
+              }
+            } else if (call.request() instanceof DeleteObjectRequest delete
+                && delete.key().equals("d")) {
+              try (Scope request = mesh.enforcer("app").enter("entry")) {
+                put("latest", "d", "at the last moment");
               }
             }
           }
@@ -526,7 +532,7 @@ class ObjectLabelsTest {
     }
     assertThat(plain.listObjectsV2(it -> it.bucket("latest")).contents())
         .extracting(S3Object::key)
-        .containsExactly("b", "c");
+        .containsExactly("b", "c", "d");
   }
 
   @Test
