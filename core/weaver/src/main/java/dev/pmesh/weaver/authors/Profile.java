@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Profile {
   public static final String ADAPTERS = "java.util.concurrent";
 
+  /** Whichever request is in the pool at the time hands it to the one that has asked for it. */
+  private static final String APACHES_POOLED_CONNECTION = "org.apache.hc.core5.pool.PoolEntry";
+
   /** What Spring's scheduler puts around each task if there is a {@code TaskDecorator}. */
   private static final String SPRINGS_DECORATED_TASK =
       "org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler$DelegatingRunnableScheduledFuture";
@@ -58,10 +61,11 @@ public final class Profile {
     this.homesSeen = Author.homeCount();
     this.author = Author.workOut(type);
     this.holdsNoBareData =
-        author == Author.PLUMBING
-            && (type.getPackageName().equals(Sealed.class.getPackageName())
-                || type.getName().endsWith("$ServerCallParameters")
-                || Runnable.class.isAssignableFrom(type));
+        type.getName().equals(APACHES_POOLED_CONNECTION)
+            || (author == Author.PLUMBING
+                && (type.getPackageName().equals(Sealed.class.getPackageName())
+                    || type.getName().endsWith("$ServerCallParameters")
+                    || Runnable.class.isAssignableFrom(type)));
   }
 
   /** Whether a value may be data that has no label with it. */
