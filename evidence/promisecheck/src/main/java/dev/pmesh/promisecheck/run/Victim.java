@@ -43,7 +43,7 @@ class Victim {
     recorder = machine.recorder;
   }
 
-  /** Runs until interrupted. Steps whose time has passed are left out, except an upgrade. */
+  /** Runs until interrupted. */
   final void live(List<Step> timeline, long start) throws IOException, InterruptedException {
     long booted = ManagementFactory.getRuntimeMXBean().getStartTime() * 1000;
     if (booted > start) {
@@ -57,9 +57,10 @@ class Victim {
       changeDisk(Action.PAUSE, disk.dir());
       child.resume();
     }
+    Agenda agenda = new Agenda();
     for (Step step : timeline) {
       boolean due = start + step.at() > Event.now() - Event.SECOND;
-      if (step.target().equals(name) && (due || step.action() == Action.UPGRADE)) {
+      if (step.target().equals(name) && agenda.takes(step.action(), due)) {
         watchUntil(start + step.at());
         try {
           suffer(step);
