@@ -89,10 +89,14 @@ The microseconds are a thread's CPU, in four rounds of one run with 40 copies of
 | The same, at 500 to 600 | After | 25, 17, 14 | 31, 24, 19 | 957, 818, 438 |
 | 2,000 and 18 million; the enforcers started in 96 s | Before | 7.8, 3.6, 3.2 | 10.6, 5.0, 7.4 | 54, 0, 45 |
 | The same, but they took 188 s | After | 14.6, 4.8, 5.4 | 20, 6.4, 12.5 | 501, 0, 199 |
+| The same, 147 s, while the load fell from 210 to 150 | After | 2.6, 1.6, 0.68 | 5.4, 2.4, 1.5 | 0, 0, 0 |
 
-**So the collapse is gone only where the compilers are out of the way, and the goal of 1 s is missed.** With default JVMs no gain is shown for 2,000. Ten JVMs that compile at once take up to a third of the enforcers' CPU for minutes, and meanwhile run slow code.
+**So the gain is clear only where the compilers are out of the way, and the goal of 1 s is missed.** With default JVMs, one run with 2,000 was better than before and one worse. Their slower start is not explained; with 600,000 choices it took 38 s against 49, and 46 against 43. Ten JVMs that compile at once take up to a third of the enforcers' CPU for minutes, and meanwhile run slow code.
 What is left of a key is about 0.7 µs, mostly cache misses, and at least as much again in the collector. For 2,000 enforcers that is three cores or more, whatever the pace. For one enforcer on its own machine it is under 2 ms a second.
-82dfd128 was not run. It sent leaves, which cost an enforcer less CPU than keys do, and 47 times the bytes or more.
+82dfd128 was not run. Its code for applying keys, pacing editions and choosing wardens is the same as the code before these cures, apart from a shortcut for empty sets. The benchmark's smaller set of choices explains the worse figures.
+
+**A possible cost.** With 20 enforcers the warm medians were 348 and 357 ms, against 275 and 281 before, in one run each. The client's wider gaps between requests may be the cause. With the leader's zone frozen, those runs' slowest withdrawals took 4.7 s, and 12.6 s before, which was not traced.
+On crowded cores, the slowest took 4.8 s with `--freeze-machine`, and leases lasted 80 s with `--outage`.
 
 Not kept: finding all leaves in a loop of their own, so that their cache misses overlap (152–169 µs against 155–206, which is noise). Not built: sharing one copy of the choices among a process's enforcers, which would help only this benchmark. Nor a pace of over 1 s: it saves no key, and one lost enforcer would keep withdrawals from all others for that long.
 

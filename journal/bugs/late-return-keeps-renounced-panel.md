@@ -23,5 +23,5 @@ The recovery now calls `RootProcess.loosen`. While the leader's edition allows n
 | Check | Result |
 | --- | --- |
 | A holder that never fetches a missed edition, seeds 1 to 50 | Caught in 44, by the old scenario and by the new |
-| Seeds 1 to 300 with the fix | No violation, and every mark reached |
+| Seeds 1 to 1,500 with the fix | No violation, and every mark reached |
 | The model `cosigners` with `RENOUNCING` | Holds, and fails without each of its three parts. It checks safety, and is unchanged |
