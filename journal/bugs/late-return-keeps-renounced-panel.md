@@ -25,3 +25,19 @@ The recovery now calls `RootProcess.loosen`. While the leader's edition allows n
 | A holder that never fetches a missed edition, seeds 1 to 50 | Caught in 44, by the old scenario and by the new |
 | Seeds 1 to 1,500 with the fix | No violation, and every mark reached |
 | The model `cosigners` with `RENOUNCING` | Holds, and fails without each of its three parts. It checks safety, and is unchanged |
+
+## The independent check of that step
+
+An independent tester (a model), who wrote neither, found that **the old step was wrong, and that the new one is as strict.**
+
+| Check | Result |
+| --- | --- |
+| Seed 61 with the old step | Fails again. Every edition of the recovery allows nothing, so a delivery would itself have been a violation |
+| The same with the new step | Version 4 is committed at 98.0 s and acknowledged at 98.1 s, and the run passes |
+| A holder that never holds again once it has had an edition that allows nothing, seeds 1 to 50 | Caught in the same 47 by both steps, in 46 as "an enforcer delivers nothing" |
+| Seeds 7,001 to 7,200 with the fix | No violation |
+
+That fault was chosen because it shows only in the state where the two steps differ. A first try at it covered only one of the two places where a holder holds. Both steps caught that in the same 8 seeds.
+Seed 61 had only 13 s of its 50 left for those draws, because the roots were founded anew at 71 s, and a fence then waited out a reserve of 24 s.
+
+The fix itself was read for safety. The roots keep the old panel on record until the holder no longer lists it as kept, and the holder draws under the new number only once a reserve names it. So a fence reckons with both.
