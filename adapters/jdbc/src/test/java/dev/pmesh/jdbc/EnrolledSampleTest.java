@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * tombstone. In format 2 one of a member's likes has a tombstone with religion. The sample of
  * release 0.2 also has a renamed column, an operator's copy of that, and a view. So have those of
  * formats 3 to 5, but for the copy. That of format 6 has a note with religion, and a guard's copy
- * of the faiths.
+ * of the faiths. That of format 7 is the same after its migration, with a copy that is on record.
  */
 class EnrolledSampleTest extends OnDatabase {
   private static final String OBJECTS =
@@ -218,6 +218,25 @@ class EnrolledSampleTest extends OnDatabase {
     assertThat(Site.run(operator, OBJECTS))
         .filteredOn(object -> !object.startsWith("t_"))
         .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
+  }
+
+  /** This fails for a function that is changed with no migration. */
+  @Test
+  void formatSevenIsLikeANewDatabaseAndKeepsItsRecordOfCopies() throws Exception {
+    restore("7");
+    site.mesh.apply(
+        "consent: {ads: opt_out}\nsubjects: {members: id, notes: none}\n" + Site.POLICY);
+    migrate();
+    assertThat(Site.run(operator, OBJECTS))
+        .filteredOn(object -> !object.startsWith("t_"))
+        .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
+    assertThat(ask("matcher", "SELECT faith FROM t_known WHERE id = 1").rows())
+        .containsExactly("quaker");
+    assertBlocked(() -> ask("ads", "SELECT faith FROM t_known WHERE id = 1"));
+    assertThat(new Erasure(operator, site.mesh.policy()).unsearched())
+        .singleElement()
+        .asString()
+        .startsWith("t_copy ");
   }
 
   @Test
