@@ -503,7 +503,7 @@ On another machine of the same kind, 42329aa1 held 12,000 to 14,000. Capacities 
 
 ## The main job at 67e30b76
 
-The command was that of [today's figures](../docs/performance.md#the-main-job).
+The command was that of [today's figures](../docs/performance.md#the-main-benchmark).
 
 | Runs 1; 2; 3 | Baseline | Mesh | Ratios | Median | Goal |
 | --- | --- | --- | --- | --- | --- |

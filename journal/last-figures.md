@@ -48,3 +48,53 @@ Those with 2,000 enforcers had 24 cores. `FailureBenchmark`, which mostly sleeps
 - Trino ran once, and the manual has all of it. It came out faster than stock, which a plug-in cannot be: the benchmark warms the two clusters unequally.
 - The time ran out before the sidecar's Kafka and SQL cases and `audit.QuerySpeed` ended. The script's pattern missed `audit.RecordCost`'s line.
 - Worse than the manual had said: `lint` (1.1 to 1.5 s before), the first apply (1.9 s), a hop's p99 (741 ns), the restart with 2,000 enforcers (4.9 to 6.3 s) and a large delete (5.8 to 7.9 times). The earlier runs had other code and mostly more cores, and the causes were not looked for.
+
+## The main benchmark, at bf428e9f
+
+Another such machine ran these one at a time, in the order peer 1, consent 1, peer 2, consent 2, peer 3, date-night, consent 3. No run was left out, all were sound, and no allowed request of a measured turn failed.
+Cells are baseline/guarded/peer. Pauses are the later half of each service's young pauses, so peer 2's include its overload. Tightenings fall in the second, fourth and fifth turn.
+
+| | Peer 1 | Peer 2 | Peer 3 | Consent 1 | Consent 2 | Consent 3 | Date-night |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 50.1/194/52.5 | 53.9/269/72.4 | 44.5/111/48.9 | 41.7/75.4 | 50/154 | 44.4/74.6 | 18.5/30.3 |
+| p50, ms | 18/44.3/18.4 | 20/54.7/22.1 | 16.8/29.9/17.9 | 15.9/23.2 | 18.9/47.1 | 16.3/23.2 | 8.8/13.1 |
+| CPU a request, µs | 2769/3668/2875 | 3457/4139/3483 | 2672/3825/2785 | 2458/4016 | 2908/4066 | 2496/4001 | 2785/4137 |
+| Of it services | 1667/2181/1725 | 2182/2569/2197 | 1606/2355/1670 | 1489/2514 | 1782/2448 | 1520/2497 | 1606/2509 |
+| Compilers | 103/409/143 | 111/374/126 | 94/355/129 | 70/320 | 79/381 | 65/314 | 43/171 |
+| Brokers | 565/537/564 | 608/548/604 | 542/538/548 | 502/509 | 589/560 | 507/517 | 438/465 |
+| Databases | 299/335/308 | 340/363/343 | 300/366/306 | 276/369 | 317/347 | 282/368 | 579/765 |
+| Control nodes | 87 | 102 | 84 | 170 | 205 | 170 | 81 |
+| Idle cores, % | 44/29/42 | 31/20/30 | 47/26/44 | 50/25 | 41/26 | 50/26 | 54/34 |
+| Withheld, % | 1.5/1.5/.5 | .3/.3/.5 | .1/.3/.1 | 0/.1 | .3/.4 | 0/.1 | 0/0 |
+| Each turn's p99: baseline | 50 46 56 45 46 | 57 61 51 45 45 | 47 48 43 44 42 | 45 42 40 40 41 | 50 52 52 49 46 | 46 44 46 45 41 | 19 18 19 19 18 |
+| Guarded | 257 193 141 103 76 | 330 297 204 181 137 | 130 111 69 97 86 | 82 86 64 68 69 | 168 181 119 119 126 | 86 87 65 68 62 | 40 27 31 27 34 |
+| Peer | 57 62 48 46 46 | 83 80 71 52 46 | 49 52 49 49 45 | | | | |
+| Young pause, median ms | 1.75/2.97/1.84 | 3.93/5.86/3.97 | 1.7/2.91/1.79 | 1.6/3.27 | 2/4.19 | 1.68/3.32 | 1.43/2.49 |
+| Its p99 | 9.7/49/11 | 60/76/67 | 4.7/30/4.9 | 3.9/17 | 5.7/22 | 3.9/16 | 2.7/5.4 |
+| Tightenings, ms | 218 129 81 | 258 144 102 | 211 170 79 | 180 81 89 | 207 88 77 | 195 86 59 | 162 65 56 |
+
+Peer 2 went on in steps. These are thousands completed a second, and a star marks a rate that held.
+
+| Offered | 8 | 10 | 12 | 14 | 16 | 18 | 20 | 22 | 24 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Baseline | 8.1* | 10.0* | 12.1 | 14.1 | 15.9 | 16.9 | 17.0 | 17.2 | 17.9 |
+| Guarded | 8.1 | 9.2 | 9.8 | 10.1 | 9.5 | 9.7 | 9.6 | 9.8 | 9.0 |
+| Peer | 8.1* | 10.0* | 12.1 | 14.1 | 14.5 | 14.6 | 16.4 | 15.2 | 14.1 |
+
+**I expected the runs with the peer to repeat [the earlier 1.65 to 1.82](main-job-with-computing.md), and they gave 2.5 to 5.** Three sides share the warm-up's rate, so each gets two thirds of the requests that it would with two, and the guarded p99 falls from turn to turn.
+The baseline's CPU a request also varied by 30% between like runs, with almost nothing withheld, so a quiet guest does not mean a quiet host. Neither cause was isolated.
+
+## The control plane and the audit, at bf428e9f
+
+| Benchmark | Runs |
+| --- | --- |
+| Withdrawals with 2,000 enforcers, median/p99 of three rounds, ms. No lease lapsed | 391/627 368/643 402/737; 401/616 359/586 380/642; 421/784 368/594 350/598 |
+| Their start, s. At ec6f335c it was 42, 32 and 27 | 32; 27; 30 |
+| The slowest with a machine frozen; with the leader's zone, ms | 3188 3435; 4221 4123 |
+| From an outage to the first lapse, s | 83 |
+| `QuerySpeed`, the slowest of each kind, ms | 64 387 392 |
+| `RecordCost --rate 400`, median/p99, ms | 1.89/5.20; 1.05/2.22. The script ended a third that ran beside the second and shared its log, so the manual has none |
+
+The first round after a start had a p99 of 0.9 to 3.4 s at ec6f335c, and has 0.6 to 0.8 now. Warm medians went from 329 to 387 ms up to 350 to 402. The two builds ran on different machines, not in turn.
+
+Not measured again, and so not in the manual: an erasure over many tables, a database's failover, TPC-DS, the brokers' send times, other policy engines, the checker, flow queries, a killed policy server and 20,000 enforcers.

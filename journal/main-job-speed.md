@@ -243,7 +243,7 @@ half an hour, so the warm-up is short and there is no peer. No run is left out.
 
 ## With one statement, pipelines and shadow fields
 
-c989eea8 against 2fe04516, in turn on a quiet machine, with the command in [performance](../docs/performance.md#the-main-job).
+c989eea8 against 2fe04516, in turn on a quiet machine, with the command in [performance](../docs/performance.md#the-main-benchmark).
 
 | Three runs each | c989eea8 | 2fe04516 |
 | --- | --- | --- |

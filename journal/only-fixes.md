@@ -25,7 +25,7 @@ Its single commits were lost, and it is one commit, 0ec81624. Commits that older
 
 ## What the fixes cost
 
-[The main job](../docs/performance.md#the-main-job) ran at 135fd41f and f3537a03 in turn, three times each. The host withheld 7% of the cores in the second run of the new code.
+[The main job](../docs/performance.md#the-main-benchmark) ran at 135fd41f and f3537a03 in turn, three times each. The host withheld 7% of the cores in the second run of the new code.
 
 | Runs 1; 2; 3 | 135fd41f | f3537a03 |
 | --- | --- | --- |
