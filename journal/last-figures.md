@@ -84,6 +84,13 @@ Peer 2 went on in steps. These are thousands completed a second, and a star mark
 **I expected the runs with the peer to repeat [the earlier 1.65 to 1.82](main-job-with-computing.md), and they gave 2.5 to 5.** Three sides share the warm-up's rate, so each gets two thirds of the requests that it would with two, and the guarded p99 falls from turn to turn.
 The baseline's CPU a request also varied by 30% between like runs, with almost nothing withheld, so a quiet guest does not mean a quiet host. Neither cause was isolated.
 
+To tell that from slower code, a third machine ran the same build with neither option. There was time for two runs, and they do repeat the earlier figures. No request failed.
+
+| Baseline/guarded | p99; p50, ms | CPU, µs | Each guarded turn's p99 | Young pause: median; p99 | Idle; withheld, % | Tightenings, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Run 1 | 43.8/74.3; 16.6/22.6 | 2530/3872 | 66 90 69 72 76 | 1.69/2.8; 8.4/32 | 49/26; 0/.2 | 208 79 69 |
+| Run 2 | 46.2/85.2; 17.3/26 | 2671/3920 | 77 95 77 94 83 | 1.8/3.05; 4.5/22 | 46/26; .1/.4 | 197 88 90 |
+
 ## The control plane and the audit, at bf428e9f
 
 | Benchmark | Runs |
