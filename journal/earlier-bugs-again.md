@@ -51,9 +51,21 @@ Each run has `--consent --rate 100 --recovery 45`. `--reserves` gives the shippe
 | ec6f335c | `--stock --faults processes --seed 4102 --seconds 70` | 160 to 230 | 20,872 | 30 | 12 | **Failed:** 20 stalls, of up to 41 s where 20 s is the bound. No other violation. |
 | ec6f335c, with that fix | `--reserves --seed 4101 --seconds 120` | About 150 | 47,718 | 41 | 37 | **Failed:** 15 stalls, of up to 40 s. No other violation. |
 | 62ab3d78 | `--stock --faults processes --seed 4102 --seconds 70` | Under 20 | 87,008 | 30 | 143 | No violation |
+| 62ab3d78 | `--reserves --seed 4103 --seconds 240` | 6 cores, shared with an upgrade's run | | | | **Failed,** and not judged: no policy was committed for three minutes |
+| 62ab3d78 | `--reserves --seed 4103 --seconds 240` | 6 cores | 101,303 | 108 | 39 | **Failed:** 21 stalls, of up to 45 s, and five flows absent from the last 10 s. No leak, loss or missing audit record. |
+| 62ab3d78 | `--reserves --faults processes --seed 4104 --seconds 70` | 6 cores | 41,172 | 29 | 30 | No violation. The longest stall that no fault excused was 18 s. |
 
-In the two that failed, a service took 20 to 53 s to restart and a control node up to 29 s. With the same seed and free cores they took 5 to 10 s, and 2 s.
+The programs of 62ab3d78 are those of 16e3a13b, after which this was written.
+
+In the two runs of ec6f335c that were judged, a service took 20 to 53 s to restart and a control node up to 29 s. In the run on free cores they took 5 to 10 s, and 2 s.
 Few flows moved while those runs' faults went on, so their lack of leaks says little.
+
+Six cores are too few for all faults at once, and the manual asks for more than eight.
+
+- In the run that shared them, a root took 10 to 38 s to start, and the timeline killed them faster. They served again about a minute after the last kill. Two copies of the database could not be rolled back, as their snapshots had no data.
+- In the next, a service took 20 to 57 s to start. The five absent flows are all of `match`, which was killed at second 229 and listened again at 272, of 285. Its pool of connections was then still timing out.
+
+Starvation fits all of this, and is not proved: **no run with all faults passed here.** The last run is a lighter one, and does not replace them.
 
 ## The faults that plain use met at 98179f1a
 
