@@ -16,7 +16,7 @@
 
 Of the heap's 57 harmless cases, three gain a label, [as before](heap-barriers.md): another slot of an array, another cell of a Guava table, and a framework's call whose result is dropped. So do 9 of the 13 that share a slot.
 
-At 62ab3d78, the heap's cases and 21 scripts near the code that had changed since ran again, and all were right: seven finds, and fourteen of consent and the fence.
+At 62ab3d78, the heap's cases and 24 scripts ran again, and all were right: seven finds, fourteen of consent and the fence, whose code had changed since, and the three others that had given no answer at first.
 
 ## What stands
 
