@@ -54,6 +54,7 @@ Each run has `--consent --rate 100 --recovery 45`. `--reserves` gives the shippe
 | 62ab3d78 | `--reserves --seed 4103 --seconds 240` | 6 cores, shared with an upgrade's run | | | | **Failed,** and not judged: no policy was committed for three minutes |
 | 62ab3d78 | `--reserves --seed 4103 --seconds 240` | 6 cores | 101,303 | 108 | 39 | **Failed:** 21 stalls, of up to 45 s, and five flows absent from the last 10 s. No leak, loss or missing audit record. |
 | 62ab3d78 | `--reserves --faults processes --seed 4104 --seconds 70` | 6 cores | 41,172 | 29 | 30 | No violation. The longest stall that no fault excused was 18 s. |
+| 99101b1a | `--reserves --seed 4103 --seconds 240` | 18 free cores | 191,361 | 113 | 190 | No violation. The longest such stall was 8 s. |
 
 The programs of 62ab3d78 are those of 16e3a13b, after which this was written.
 
@@ -65,7 +66,8 @@ Six cores are too few for all faults at once, and the manual asks for more than 
 - In the run that shared them, a root took 10 to 38 s to start, and the timeline killed them faster. They served again about a minute after the last kill. Two copies of the database could not be rolled back, as their snapshots had no data.
 - In the next, a service took 20 to 57 s to start. The five absent flows are all of `match`, which was killed at second 229 and listened again at 272, of 285. Its pool of connections was then still timing out.
 
-Starvation fits all of this, and is not proved: **no run with all faults passed here.** The last run is a lighter one, and does not replace them.
+Starvation fits all of this. To test that, a maintainer then ran seed 4103 once more, with the same programs and options on 18 free cores, and it passed. Nothing was mended in between, so the stalls on few cores remain the known issue stalls-under-many-faults.
+**That is the only run with all faults that passed.** The one of seed 4104 is lighter, and does not replace the others.
 
 ## The faults that plain use met at 98179f1a
 
